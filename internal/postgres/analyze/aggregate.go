@@ -76,7 +76,9 @@ func checkDistinctArguments(s *scope, aggregate *ir.Aggregate) {
 		requireComparable(argument.GetType().Type, "equality")
 	}
 	for _, key := range aggregate.OrderBy {
-		if findEqual(aggregate.Arguments, key.Expr) < 0 {
+		if !slices.ContainsFunc(aggregate.Arguments, func(argument ir.Expr) bool {
+			return ir.Equal(ir.StripRelabeling(argument), ir.StripRelabeling(key.Expr))
+		}) {
 			fail(sqlstate.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
 	}

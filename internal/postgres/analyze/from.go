@@ -15,7 +15,9 @@ import (
 // analyzeFromClause adds the names of nodes to s.
 func analyzeFromClause(s *scope, nodes []*ast.Node) (items []ir.FromItem) {
 	for _, node := range nodes {
+		count := len(s.items)
 		items = append(items, analyzeFromItem(s, node))
+		checkNameConflicts(s.items[:count], s.items[count:])
 	}
 	return items
 }

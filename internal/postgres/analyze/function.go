@@ -210,6 +210,13 @@ func analyzeCallSite(s *scope, node *ast.FuncCall) *callSite {
 
 func analyzeCall(s *scope, node *ast.FuncCall) ir.Expr {
 	site := analyzeCallSite(s, node)
+	if len(site.arguments) == 1 && site.schemaName == "" && len(builtin.FindFunctions(site.name)) == 0 { // field(record) is record.field.
+		for index, field := range site.arguments[0].GetType().ListFields() {
+			if field.Name == site.name && node.Over == nil && node.AggFilter == nil && node.AggOrder == nil && !node.AggDistinct {
+				return selectField(site.arguments[0], index, field)
+			}
+		}
+	}
 	match, castTarget := site.resolveFunction(s)
 	if castTarget == nil && match.Overload.Kind != builtin.KindScalar && match.Overload.Kind != builtin.KindSetReturning {
 		return analyzeAggregate(s, node, site.bindArguments(s, match))

@@ -27,6 +27,11 @@ func analyzeGroupBy(s *scope, q *ir.Query, node *ast.SelectStmt) {
 	}
 	if q.Select.IsGrouped = true; len(sets) > 1 {
 		q.Select.GroupingSets = sets
+		for index, key := range q.Select.GroupBy {
+			if findEqual(q.Select.GroupBy, key) != index {
+				refuseFeature("grouping sets over two equal result columns")
+			}
+		}
 	}
 }
 
@@ -81,7 +86,8 @@ func addGroupKeys(s *scope, q *ir.Query, node *ast.Node) (indexes []int) {
 		fail(sqlstate.WindowingError, "window functions are not allowed in GROUP BY")
 	}
 	index := findEqual(q.Select.GroupBy, key)
-	if index < 0 {
+	// Two equal targets are separate keys.
+	if index < 0 || !slices.Contains(q.Select.GroupBy, key) && slices.Contains(q.Select.Targets, key) && slices.Contains(q.Select.Targets, q.Select.GroupBy[index]) {
 		index, q.Select.GroupBy = len(q.Select.GroupBy), append(q.Select.GroupBy, key)
 	}
 	return []int{index}

@@ -108,7 +108,7 @@ func (b *rowBuilder) buildRow(values []ir.Expr) []ir.Expr {
 
 func (b *rowBuilder) analyzeValues(lists []*ast.Node) *ir.Query {
 	s, q := b.scope, &ir.Query{}
-	s.clause = clause{name: "VALUES"}
+	s.clause = clause{name: "VALUES", allowsSetFunctions: len(lists) == 1}
 	var rows [][]ir.Expr
 	for _, list := range lists {
 		nodes := list.GetList().Items
@@ -123,6 +123,9 @@ func (b *rowBuilder) analyzeValues(lists []*ast.Node) *ir.Query {
 		checkValuesLength(rows, len(values))
 		b.checkValueCount(len(values))
 		rows, q.Values = append(rows[:0], values), append(q.Values, b.buildRow(values))
+	}
+	if row := q.Values[0]; slices.ContainsFunc(row, func(value ir.Expr) bool { return ir.Contains(value, ir.IsSetFunction) }) {
+		return &ir.Query{Select: &ir.Select{Targets: row, HasSetFunctions: true}}
 	}
 	return q
 }
@@ -178,13 +181,19 @@ func inferArbiters(s *scope, target *ir.Source, node *ast.InferClause) (arbiters
 		keys[index] = analyzeInferenceKey(s, element.GetIndexElem())
 	}
 	terms := ir.SplitConjunction(analyzeCondition(s, clause{name: "index predicate", forbidsSubqueries: true}, node.WhereClause))
+	hasKeys := false
 	for _, relation := range s.Scope.ListIndexes(target.Relation.OID) {
 		if !relation.Index.IsUnique {
 			continue
 		}
-		if index := analyzeIndex(s, target, relation); containsAll(keys, index.Keys) && containsAll(index.Keys, keys) && containsAll(terms, ir.SplitConjunction(index.Predicate)) {
-			arbiters = append(arbiters, index)
+		if index := analyzeIndex(s, target, relation); containsAll(keys, index.Keys) && containsAll(index.Keys, keys) {
+			if hasKeys = true; containsAll(terms, ir.SplitConjunction(index.Predicate)) {
+				arbiters = append(arbiters, index)
+			}
 		}
+	}
+	if arbiters == nil && hasKeys && terms != nil {
+		refuseFeature("a condition of ON CONFLICT that does not repeat the predicate of the index")
 	}
 	if s.location = -1; arbiters == nil {
 		fail(sqlstate.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")

@@ -24,6 +24,7 @@ func analyzeJoin(s *scope, node *ast.JoinExpr) ir.FromItem {
 	setLateralRule(join.Kind == ir.JoinRight || join.Kind == ir.JoinFull)
 	join.Right = analyzeFromItem(s, node.Rarg)
 	setLateralRule(false)
+	checkNameConflicts(s.items[start:middle], s.items[middle:])
 
 	allItems := s.items
 	s.items = allItems[start:]
@@ -46,7 +47,7 @@ func analyzeJoin(s *scope, node *ast.JoinExpr) ir.FromItem {
 		item.needsQualifier = true
 	}
 	if alias := node.JoinUsingAlias; alias != nil {
-		s.addItem(&namespaceItem{name: alias.Aliasname, joinColumns: slices.Clone(joinItem.joinColumns[:len(join.Using)]), needsQualifier: true})
+		s.addItem(&namespaceItem{name: alias.Aliasname, joinColumns: slices.Clone(joinItem.joinColumns[:len(join.Using)]), needsQualifier: true}, start)
 	}
 	if node.Alias != nil {
 		checkAliasCount(node.Alias, len(joinItem.joinColumns))
@@ -55,7 +56,7 @@ func analyzeJoin(s *scope, node *ast.JoinExpr) ir.FromItem {
 		}
 		joinItem.name, s.items = node.Alias.Aliasname, s.items[:start]
 	}
-	s.addItem(joinItem)
+	s.addItem(joinItem, start)
 	return join
 }
 

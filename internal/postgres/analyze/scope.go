@@ -34,17 +34,24 @@ func (s *scope) newChild() *scope { return &scope{analysis: s.analysis, parent: 
 func (s *scope) addSource(source *ir.Source) *namespaceItem {
 	item := &namespaceItem{name: source.Name, source: source}
 	s.sources = append(s.sources, source)
-	s.addItem(item)
+	s.items = append(s.items, item)
 	return item
 }
 
-func (s *scope) addItem(item *namespaceItem) {
-	for _, other := range s.items {
-		if item.name != "" && other.name == item.name && !areDistinctRelations(item.source, other.source) {
-			fail(sqlstate.DuplicateAlias, `table name "%s" specified more than once`, item.name)
+// addItem also checks that the name is new among the items from the index start on.
+func (s *scope) addItem(item *namespaceItem, start int) {
+	checkNameConflicts(s.items[start:], []*namespaceItem{item})
+	s.items = append(s.items, item)
+}
+
+func checkNameConflicts(earlier, later []*namespaceItem) {
+	for _, item := range later {
+		for _, other := range earlier {
+			if item.name != "" && other.name == item.name && !areDistinctRelations(item.source, other.source) {
+				fail(sqlstate.DuplicateAlias, `table name "%s" specified more than once`, item.name)
+			}
 		}
 	}
-	s.items = append(s.items, item)
 }
 
 // areDistinctRelations reports whether two sources with the same name differ in their schemas.

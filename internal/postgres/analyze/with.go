@@ -118,13 +118,6 @@ func (entry *commonTableEntry) analyzeUnion(node *ast.SelectStmt) *ir.Query {
 
 func (entry *commonTableEntry) checkRecursion(node *ast.SelectStmt, union *ir.Query) {
 	name, term := entry.table.Name, union.SetOperation.Right
-	for index, column := range entry.table.Columns {
-		if overall := union.Columns[index]; overall.Type.OID != column.Type.OID || overall.Modifier != column.Modifier {
-			failWith(query.NewSQLError(sqlstate.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
-				name, index+1, column.Type.FormatName(column.Modifier), overall.Type.FormatName(overall.Modifier)).
-				WithHint("Cast the output of the non-recursive term to the correct type."))
-		}
-	}
 	switch selection := term.Select; {
 	case hasSortOrLimit(node):
 		fail(sqlstate.FeatureNotSupported, "ORDER BY and LIMIT in a recursive query are not implemented")
@@ -141,6 +134,13 @@ func (entry *commonTableEntry) checkRecursion(node *ast.SelectStmt, union *ir.Qu
 	case !isPlainSelect(term) || selection.HasWindows || term.Limit != nil || term.Offset != nil || term.With != nil:
 		// SQLite runs the term for one row at a time, and PostgreSQL for all rows of the previous iteration.
 		refuseFeature("DISTINCT, GROUP BY, ORDER BY, LIMIT, WITH or a window in the recursive term of a query")
+	}
+	for index, column := range entry.table.Columns {
+		if overall := union.Columns[index]; overall.Type.OID != column.Type.OID || overall.Modifier != column.Modifier {
+			failWith(query.NewSQLError(sqlstate.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
+				name, index+1, column.Type.FormatName(column.Modifier), overall.Type.FormatName(overall.Modifier)).
+				WithHint("Cast the output of the non-recursive term to the correct type."))
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func resolveTarget(s *scope, node *ast.RangeVar) *ir.Source {
 	case relation.Kind == catalog.KindSequence:
 		fail(sqlstate.WrongObjectType, `cannot change sequence "%s"`, relation.Name)
 	case relation.IsSystem():
-		fail(sqlstate.InsufficientPrivilege, "permission denied for table %s", relation.Name)
+		refuseFeature(`changing the system catalog "%s"`, relation.Name)
 	case relation.Kind != catalog.KindTable:
 		refuseFeature(`changing the rows of view "%s"`, relation.Name)
 	default:
@@ -85,12 +85,12 @@ func analyzeReturning(s *scope, write *ir.Write, node *ast.ReturningClause) {
 			fail(sqlstate.SyntaxError, "OLD or NEW cannot be specified multiple times")
 		}
 		named.name = option.Value
-		s.addItem(named)
+		s.addItem(named, 0)
 	}
 	for name, item := range map[string]*namespaceItem{"old": oldItem, "new": newItem} {
 		if item.name == "" && s.findItem("", name) == nil {
 			item.name = name
-			s.addItem(item)
+			s.addItem(item, 0)
 		}
 	}
 	if write.Returning, write.Columns = analyzeTargets(s, clause{name: "RETURNING"}, node.Exprs); write.Returning == nil {

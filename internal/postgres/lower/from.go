@@ -33,6 +33,8 @@ type fromClause struct {
 
 	// sources holds the sources of items and target, and nullable those on the nullable side of an outer join.
 	sources, nullable []*ir.Source
+	// placed holds the sources that are rendered so far.
+	placed []*ir.Source
 	// hasCorrelatedIndex says that an index finds the rows that belong to the current row of an outer query.
 	hasCorrelatedIndex bool
 }
@@ -69,11 +71,17 @@ func renderFromItem(r *renderer, from *fromClause, item ir.FromItem, terms []ir.
 		rightTerms, keyword = leftTerms, " JOIN "
 	}
 	left := renderFromItem(r, from, join.Left, leftTerms)
+	_, isNested := join.Right.(*ir.Join)
+	placed := from.placed
+	if isNested { // It becomes a subquery, which cannot read them.
+		from.placed = nil
+	}
 	right, sources := renderFromItem(r, from, join.Right, rightTerms), ir.ListSources(join.Right)
+	from.placed = slices.Concat(placed, sources)
 	if join.Kind != ir.JoinInner && isCompound(r, join.Right) && hasIndexedJoinKey(sources, own) {
 		return left + keyword + nestLaterally(r, sources, " FROM "+right+formatClause("WHERE", renderFilter(r, own))) + " ON 1"
 	}
-	if _, isNested := join.Right.(*ir.Join); isNested {
+	if isNested {
 		switch {
 		case getItemUsage(join.Right).References(from.sources...):
 			right = nestLaterally(r, sources, " FROM "+right)
@@ -143,13 +151,20 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 	search := planSearch(r, from, source, isVirtual, terms)
 	switch {
 	case isLateral || needsMarker && ir.GetUsage(source.Functions...).References(from.sources...):
-		sql = nestLaterally(r, sources, " FROM "+sql)
+		// SQLite may be able to search with the conditions on the subquery's result.
+		filters := slices.DeleteFunc(slices.Clone(terms), func(term ir.Expr) bool {
+			usage := ir.GetUsage(term)
+			return usage.IsVolatile || usage.Sources != nil || !usage.References(source) || slices.ContainsFunc(usage.FreeSources, func(other *ir.Source) bool {
+				return other != source && (!slices.Contains(from.placed, other) || slices.Contains(from.nullable, other))
+			})
+		})
+		sql = nestLaterally(r, sources, " FROM "+sql+formatClause("WHERE", renderFilter(r, filters)))
 	case search != nil:
 		sql, _ = nestWithKeys(r, sources, " FROM "+sql+formatClause("WHERE", renderFilter(r, search.filters)), search.keys)
 	case needsMarker:
 		sql, _ = nestSources(r, sources, " FROM "+sql)
 	}
-	r.placements[source].isNullable = isNullable
+	r.placements[source].isNullable, from.placed = isNullable, append(from.placed, source)
 	return sql
 }
 

@@ -17,6 +17,9 @@ func (b *selectBuilder) applyGrouping() {
 		return
 	}
 	having := b.having
+	if s.GroupingSets != nil && s.Having != nil { // A key may be the whole conjunction.
+		having = []ir.Expr{s.Having}
+	}
 	roots := slices.Concat(b.pending, having)
 	inner := collectOperands(b.renderer, roots, func(expression ir.Expr) bool {
 		_, isGrouping := expression.(*ir.Grouping)

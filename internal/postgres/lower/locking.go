@@ -10,6 +10,14 @@ func hasLockedSources(q *ir.Query) bool {
 	return slices.ContainsFunc(q.Locks, func(lock ir.Lock) bool { return len(lock.Sources) > 0 })
 }
 
+// locksAllTables reports whether q has a clause like lock for all of its sources.
+func locksAllTables(q *ir.Query, lock ir.Lock) bool {
+	return slices.ContainsFunc(q.Locks, func(own ir.Lock) bool {
+		return own.Strength == lock.Strength && own.SkipsLocked == lock.SkipsLocked && own.IsNoWait == lock.IsNoWait &&
+			len(own.Sources) == len(ir.ListSources(q.Select.From...))
+	})
+}
+
 // renderLockedRows runs a subquery with a locking clause as a step of its own, and reads its rows.
 func renderLockedRows(r *renderer, q *ir.Query, options queryOptions) string {
 	if q.GetUsage().FreeSources != nil {
@@ -33,6 +41,7 @@ func renderLocks(r *renderer, locks []ir.Lock) string {
 	for _, lock := range locks {
 		for _, source := range lock.Sources {
 			switch {
+			case source.Query != nil && locksAllTables(source.Query, lock):
 			case !source.IsTable():
 				refuseFeature(`locking the rows of the view or subquery "%s"`, source.Name)
 			case r.changes[source.Relation.OID] != nil:

@@ -39,12 +39,12 @@ func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
 	if s.HasWindows && (s.HasSetFunctions || b.hasInSubquery(ir.IsWindowCall)) {
 		b.nestClauses(b.isInput)
 	}
-	if s.HasSetFunctions {
-		b.applySetFunctions(b.pending)
-	}
 	orderBy := q.OrderBy
 	if s.DistinctOn != nil {
 		orderBy = b.applyDistinctOn()
+	}
+	if s.HasSetFunctions {
+		b.applySetFunctions(b.pending)
 	}
 	isDistinct := s.IsDistinct
 	if q.WithTies || ir.GetUsage(q.Limit, q.Offset).FreeSources != nil {
@@ -264,8 +264,14 @@ func (b *selectBuilder) applyDistinctOn() (orderBy []ir.SortKey) {
 			orderBy = append(orderBy, ir.SortKey{Expr: key})
 		}
 	}
-	b.nestOutputs(false)
-	b.where = b.nestProjection(&projection{renderer: b.renderer, expressions: b.pending}, "row_number() OVER ("+renderWindow(b.renderer, window)+")") + " = 1"
+	// Set-returning functions run first only if a key has one.
+	sortKeys := slices.Concat(orderBy, window.OrderBy)
+	if slices.ContainsFunc(sortKeys, func(key ir.SortKey) bool { return ir.Contains(key.Expr, ir.IsSetFunction) }) {
+		b.applySetFunctions(b.pending)
+	}
+	isInput := func(expression ir.Expr) bool { return b.isInput(expression) || isSortKey(sortKeys, expression) }
+	b.nestClauses(isInput)
+	b.where = b.nestProjection(b.collectInputs(isInput), "row_number() OVER ("+renderWindow(b.renderer, window)+")") + " = 1"
 	return orderBy
 }
 

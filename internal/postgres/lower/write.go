@@ -188,7 +188,9 @@ func renderInsertedRows(r *renderer, write *ir.Write) string {
 		})
 	}
 	if from == "" {
-		from = renderFrom(r, fromClause{items: rows.Select.From, keepsOrder: true})
+		b := &selectBuilder{renderer: r, from: renderFrom(r, fromClause{items: rows.Select.From, keepsOrder: true})}
+		b.applySetFunctions(rows.Select.Targets)
+		from = b.from
 		values = renderList(r, rows.Select.Targets)
 	}
 	for position, index := range write.InsertedColumns {

@@ -79,3 +79,6 @@ SELECT sum(row_number() OVER ()) FROM orders;
 SELECT sum(row_number() OVER ()) OVER () FROM orders;
 SELECT rank() OVER (w ORDER BY id) FROM orders WINDOW w AS (ORDER BY id);
 SELECT false AND count(*) > 0 FROM customers;
+SELECT string_agg(DISTINCT name, ',' ORDER BY name) FROM customers;
+SELECT id < 3 AND id > 1 FROM customers GROUP BY ROLLUP (id < 3 AND id > 1) HAVING id < 3 AND id > 1;
+SELECT region AS a, region AS b FROM customers GROUP BY a, b ORDER BY 1;

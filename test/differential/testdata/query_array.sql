@@ -71,3 +71,5 @@ SELECT * FROM json_to_record('{}') AS r (a integer, a text);
 SELECT * FROM generate_series(1, 2) AS r (a integer);
 SELECT json_populate_record(1, '{}');
 SELECT ('_ab'::name)[0] = '_', ('ab'::name)[1], ('ab'::name)[5], ('ab'::name)[64], ('ab'::name)[-1];
+SELECT DISTINCT ON (region) region, id, generate_series(1, 2) FROM customers ORDER BY region, id DESC;
+SELECT DISTINCT ON (n) generate_series(1, id) AS n, id FROM customers ORDER BY n, id;

@@ -65,3 +65,7 @@ SELECT * FROM totals ORDER BY id;
 SELECT * FROM large_totals;
 SELECT t, l.customer FROM totals t LEFT JOIN large_totals l ON l.customer = t.id ORDER BY t.id;
 SELECT id, (SELECT total FROM totals WHERE totals.id = o.customer_id) FROM orders o ORDER BY id;
+SELECT x.id, a FROM customers x JOIN (lefts x CROSS JOIN rights) j ON x.id = 1 AND b = 'r1' ORDER BY 2;
+SELECT 1 FROM customers x JOIN orders x ON true;
+SELECT c.id, l.n FROM customers c LEFT JOIN LATERAL (SELECT c.id + id AS n, customer_id FROM orders) l ON l.customer_id = c.id ORDER BY 1, 2;
+SELECT region(c) FROM customers c ORDER BY 1;

@@ -77,3 +77,4 @@ DELETE FROM repeated WHERE ctid IN (SELECT ctid FROM repeated WHERE n = 2 LIMIT 
 DELETE FROM repeated a USING repeated b WHERE a.n = b.n AND a.ctid > b.ctid;
 DELETE FROM repeated WHERE ctid = ANY (ARRAY(SELECT max(ctid) FROM repeated));
 SELECT * FROM repeated;
+INSERT INTO tickets (other, note) VALUES (generate_series(1, 3), unnest(ARRAY['x', 'y'])) RETURNING *;

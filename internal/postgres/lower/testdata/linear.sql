@@ -75,3 +75,4 @@ SELECT sum((SELECT count(*) FROM b WHERE b.d = a.d)) FROM a;
 SELECT count(v.k) FROM a LEFT JOIN joined v ON v.id = a.id;
 SELECT count(v.k) FROM a LEFT JOIN joined v ON v.k = a.k;
 SELECT count(*) FROM a WHERE EXISTS (SELECT FROM joined v WHERE v.k = a.k);
+SELECT count(l.n) FROM a LEFT JOIN LATERAL (SELECT a.id + id AS n, a_id FROM b) l ON l.a_id = a.id;
