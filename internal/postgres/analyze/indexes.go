@@ -15,6 +15,10 @@ func attachIndexes(s *scope, statement *ir.Statement) {
 		if !source.IsTable() {
 			return
 		}
+		for _, number := range source.Relation.SystemKeys {
+			index := &catalog.Relation{Index: &catalog.Index{Table: source.Relation.OID, Keys: []catalog.IndexKey{{Column: number}}}}
+			source.Indexes = append(source.Indexes, ir.IndexDefinition{Relation: index, Keys: []ir.Expr{source.NewRef(number - 1)}})
+		}
 		for _, relation := range s.Scope.ListIndexes(source.Relation.OID) {
 			hasExpression := slices.ContainsFunc(relation.Index.Keys, func(key catalog.IndexKey) bool { return key.Expression != nil })
 			if relation.Storage == 0 && !relation.Index.IsPrimary {

@@ -18,13 +18,17 @@ const (
 	WideRowsModule = "quorate_wide_rows"
 	// SetModule streams the rows of a set-returning function, with the columns of RowsModule.
 	SetModule = "quorate_set"
+	// KeyedSetModule is SetModule for rows whose first KeyColumnCount columns are keys, the most selective first. If the
+	// query fixes one, the function receives its index and value as further arguments, and must return only those rows.
+	KeyedSetModule = "quorate_keyed_set"
+	KeyColumnCount = 4
 )
 
 // IsRuntimeName reports whether name is a function or module that only generated SQL may use. They trust their
 // arguments to be in the stored encodings.
 func IsRuntimeName(name string) bool {
 	switch name {
-	case ScalarDispatcher, VolatileDispatcher, AggregateDispatcher, MovingDispatcher, DistinctDispatcher, PackFunction, RowsModule, WideRowsModule, SetModule:
+	case ScalarDispatcher, VolatileDispatcher, AggregateDispatcher, MovingDispatcher, DistinctDispatcher, PackFunction, RowsModule, WideRowsModule, SetModule, KeyedSetModule:
 		return true
 	}
 	return false

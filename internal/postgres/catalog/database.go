@@ -21,6 +21,9 @@ type Database struct {
 	dependents map[OID][]OID
 	// owners holds the object of each secondary OID: a storage, a row type, an array type or a constraint.
 	owners map[OID]OID
+	// tablesByConstraint holds, sorted, the tables that have a constraint of each name. The slices are shared too.
+	tablesByConstraint map[string][]OID
+	schemaOIDs         []OID
 	// dataTypes caches GetType once isSealed is set, which ends all changes.
 	dataTypes sync.Map
 	isSealed  bool
@@ -71,12 +74,14 @@ func listSecondaryOIDs(object Object) []OID {
 func newDatabase(header Header) *Database {
 	return &Database{
 		Header: header, objects: map[OID]Object{}, names: map[objectName]Object{}, dependents: map[OID][]OID{}, owners: map[OID]OID{},
+		tablesByConstraint: map[string][]OID{},
 	}
 }
 
 func (d *Database) clone() *Database {
 	return &Database{
 		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
+		tablesByConstraint: maps.Clone(d.tablesByConstraint), schemaOIDs: d.schemaOIDs,
 	}
 }
 
@@ -92,16 +97,49 @@ func listReferencedOIDs(object Object) (oids []OID) {
 	return slices.Compact(oids)
 }
 
+// insertOID leaves the elements of sorted unchanged, as does deleteOID.
+func insertOID(sorted []OID, oid OID) []OID {
+	index, _ := slices.BinarySearch(sorted, oid)
+	return slices.Insert(slices.Clip(sorted), index, oid)
+}
+
+func deleteOID(sorted []OID, oid OID) []OID {
+	if len(sorted) == 1 {
+		return nil
+	}
+	index, _ := slices.BinarySearch(sorted, oid)
+	return slices.Concat(sorted[:index], sorted[index+1:])
+}
+
+func updateList[Key comparable](lists map[Key][]OID, key Key, oid OID, update func([]OID, OID) []OID) {
+	if lists[key] = update(lists[key], oid); lists[key] == nil {
+		delete(lists, key)
+	}
+}
+
+// updateLists applies insertOID or deleteOID to each list that holds object.
+func (d *Database) updateLists(object Object, update func([]OID, OID) []OID) {
+	oid := object.GetHeader().OID
+	for _, referenced := range listReferencedOIDs(object) {
+		updateList(d.dependents, referenced, oid, update)
+	}
+	switch object := object.(type) {
+	case *Schema:
+		d.schemaOIDs = update(d.schemaOIDs, oid)
+	case *Relation:
+		for _, constraint := range object.Constraints {
+			updateList(d.tablesByConstraint, constraint.Name, oid, update)
+		}
+	}
+}
+
 func (d *Database) addObject(object Object) {
 	oid := object.GetHeader().OID
 	d.objects[oid], d.names[getObjectName(object)] = object, object
 	for _, secondary := range listSecondaryOIDs(object) {
 		d.owners[secondary] = oid
 	}
-	for _, referenced := range listReferencedOIDs(object) {
-		index, _ := slices.BinarySearch(d.dependents[referenced], oid)
-		d.dependents[referenced] = slices.Insert(slices.Clip(d.dependents[referenced]), index, oid)
-	}
+	d.updateLists(object, insertOID)
 }
 
 func (d *Database) removeObject(oid OID) {
@@ -114,12 +152,7 @@ func (d *Database) removeObject(oid OID) {
 	for _, secondary := range listSecondaryOIDs(object) {
 		delete(d.owners, secondary)
 	}
-	for _, referenced := range listReferencedOIDs(object) {
-		d.dependents[referenced] = slices.DeleteFunc(slices.Clone(d.dependents[referenced]), func(other OID) bool { return other == oid })
-		if len(d.dependents[referenced]) == 0 {
-			delete(d.dependents, referenced)
-		}
-	}
+	d.updateLists(object, deleteOID)
 }
 
 // system holds the objects that every database shares.
@@ -191,6 +224,22 @@ func ListObjects[T Object](d *Database) (objects []T) {
 	}
 	slices.SortFunc(objects, func(left, right T) int { return cmp.Compare(left.GetHeader().OID, right.GetHeader().OID) })
 	return objects
+}
+
+// ListSchemas returns the schemas, including the system's.
+func (d *Database) ListSchemas() (schemas []*Schema) {
+	for _, oid := range slices.Concat(system.schemaOIDs, d.schemaOIDs) {
+		schemas = append(schemas, d.FindSchemaByOID(oid))
+	}
+	return schemas
+}
+
+// ListTablesWithConstraint returns the tables, in any schema, that have a constraint with the given name.
+func (d *Database) ListTablesWithConstraint(name string) (tables []*Relation) {
+	for _, oid := range d.tablesByConstraint[name] {
+		tables = append(tables, d.FindRelationByOID(oid))
+	}
+	return tables
 }
 
 // ListUserObjects yields the objects that are not the system's, in no order.

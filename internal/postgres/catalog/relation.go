@@ -43,6 +43,8 @@ type Relation struct {
 
 	// SystemSource replaces the SQLite name for a table of pg_catalog. It is valid after FROM.
 	SystemSource string `json:"-"`
+	// SystemKeys holds the numbers of the columns by whose value SystemSource finds rows without a scan.
+	SystemKeys []int `json:"-"`
 }
 
 // Identity is pg_attribute.attidentity.

@@ -58,8 +58,6 @@ type change struct {
 	changedOIDs map[catalog.OID]bool
 	hasChanges  bool
 	work        storageWork
-	// constraintNames caches the names of the constraints in each schema.
-	constraintNames map[catalog.OID]map[string]bool
 }
 
 // Execute runs node, which is no query or write. After an error the caller must undo the changes to Storage.
@@ -67,7 +65,7 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 	defer recoverFailure(&err)
 	c := &change{
 		Context: context, result: Result{Catalog: context.Catalog}, editor: context.Catalog.Edit(), before: context.Scope.Database,
-		changedOIDs: map[catalog.OID]bool{}, work: newStorageWork(), constraintNames: map[catalog.OID]map[string]bool{},
+		changedOIDs: map[catalog.OID]bool{}, work: newStorageWork(),
 	}
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_CreatedbStmt:

@@ -217,21 +217,9 @@ func (c *change) chooseRelationName(table *catalog.Relation, columnNames []strin
 	})
 }
 
-// isConstraintNameUsed looks at all tables in the schema of table. Only table itself changes during a statement.
+// isConstraintNameUsed looks at all tables in the schema of table.
 func (c *change) isConstraintNameUsed(table *catalog.Relation, name string) bool {
-	names := c.constraintNames[table.Schema]
-	if names == nil {
-		names = map[string]bool{}
-		for object := range c.Scope.ListUserObjects() {
-			if other, isRelation := object.(*catalog.Relation); isRelation && other.Schema == table.Schema && other.OID != table.OID {
-				for _, constraint := range other.Constraints {
-					names[constraint.Name] = true
-				}
-			}
-		}
-		c.constraintNames[table.Schema] = names
-	}
-	return names[name] || c.getRelation(table.OID).FindConstraint(name) != nil
+	return slices.ContainsFunc(c.Scope.ListTablesWithConstraint(name), func(other *catalog.Relation) bool { return other.Schema == table.Schema })
 }
 
 // newTableError returns an error that names table in its fields.

@@ -35,15 +35,15 @@ type Executor struct {
 	transaction  transactionState
 
 	// The remaining fields belong to the running statement.
-	statement     *query.Statement
-	effects       *query.Effects
-	sequences     sequenceRun
-	planInputs    lower.Inputs
-	delivery      rowDelivery
-	copySource    *copySource
-	keyBuffer     []byte
-	literalBuffer []scan.Literal
-	valueBuffer   []query.Value
+	statement                    *query.Statement
+	effects                      *query.Effects
+	sequences                    sequenceRun
+	planInputs                   lower.Inputs
+	delivery                     rowDelivery
+	copySource                   *copySource
+	keyBuffer                    []byte
+	literalBuffer                []scan.Literal
+	valueBuffer, parameterBuffer []query.Value
 }
 
 // nameContext is the scope that results from a database, a user and a search path.
@@ -174,6 +174,7 @@ func (e *Executor) endStatement() {
 	e.statement, e.planInputs, e.delivery.results, e.sequences.inputs.Logged = nil, lower.Inputs{}, nil, nil
 	clear(e.literalBuffer)
 	clear(e.valueBuffer)
+	clear(e.parameterBuffer)
 }
 
 // Run runs statement and passes its rows to results. It does not call results.EndStatement. After a *query.Error, which
@@ -245,9 +246,10 @@ func (e *Executor) requestAccess(access Access, verb string) error {
 func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount int64, err error) {
 	inputs := &e.planInputs
 	*inputs = lower.Inputs{Context: &e.environment.Context, Literals: plan.literals}
-	if inputs.Parameters, err = plan.ConvertParameters(inputs.Context, e.statement.Parameters); err != nil {
+	if inputs.Parameters, err = plan.AppendParameters(e.parameterBuffer[:0], inputs.Context, e.statement.Parameters); err != nil {
 		return 0, err
 	}
+	e.parameterBuffer = inputs.Parameters
 	if plan.IsWrite {
 		if err := e.requestAccess(AccessRows, plan.Verb); err != nil {
 			return 0, err

@@ -288,9 +288,9 @@ func (e *Executor) resolveConstraints(name *ast.RangeVar) (keys []catalog.TableC
 		schemas = scope.NewScope([]string{name.Schemaname}).SearchPath
 	}
 	for _, schema := range schemas {
-		for _, table := range catalog.ListObjects[*catalog.Relation](scope.Database) {
-			if constraint := table.FindConstraint(name.Relname); constraint != nil && table.Schema == schema {
-				keys = append(keys, catalog.TableConstraint{Table: table, Constraint: constraint})
+		for _, table := range scope.ListTablesWithConstraint(name.Relname) {
+			if table.Schema == schema {
+				keys = append(keys, catalog.TableConstraint{Table: table, Constraint: table.FindConstraint(name.Relname)})
 			}
 		}
 		if keys != nil {

@@ -136,7 +136,7 @@ func (p *printer) findOperatorClass(index *catalog.Index, key *catalog.IndexKey)
 		dataType = types.Inet
 	}
 	columns := classes.indexByName
-	for _, row := range classes.getBuiltIns() {
+	for _, row := range classes.getBuiltIns().rows {
 		isDefault := row[columns["opcdefault"]].Integer() != 0 && row[columns["opcintype"]].Integer() == int64(dataType.OID)
 		if row[columns["opcmethod"]].Integer() == int64(catalog.AccessMethodOIDs[index.Method]) &&
 			(string(row[columns["opcname"]].Bytes()) == key.OperatorClass || key.OperatorClass == "" && isDefault) {

@@ -13,7 +13,7 @@ import (
 func init() {
 	define("information_schema_catalog_name", onCatalog, func(b *builder) { b.addRow("catalog_name", b.scope.Name) })
 	define("schemata", onCatalog, func(b *builder) {
-		for _, schema := range catalog.ListObjects[*catalog.Schema](b.scope.Database) {
+		for _, schema := range listObjects[*catalog.Schema](b) {
 			b.addRow("catalog_name", b.scope.Name, "schema_name", schema.Name, "schema_owner", getRoleName(nil, getSchemaOwner(schema)))
 		}
 	})

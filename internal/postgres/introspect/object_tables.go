@@ -25,7 +25,7 @@ const (
 
 func init() {
 	define("pg_namespace", onCatalog, func(b *builder) {
-		for _, schema := range catalog.ListObjects[*catalog.Schema](b.scope.Database) {
+		for _, schema := range listObjects[*catalog.Schema](b) {
 			b.addRow("oid", schema.OID, "nspname", schema.Name, "nspowner", getSchemaOwner(schema))
 			if schema.OID == catalog.PublicSchemaOID { // pg_dump would otherwise revoke these.
 				b.setColumns("nspacl", []string{"pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"})
@@ -34,7 +34,7 @@ func init() {
 	})
 	define("pg_type", onCatalog, addTypes)
 	define("pg_enum", onCatalog, func(b *builder) {
-		for _, enum := range catalog.ListObjects[*catalog.UserType](b.scope.Database) {
+		for _, enum := range listObjects[*catalog.UserType](b) {
 			for _, label := range enum.Labels {
 				b.addRow("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", float64(float32(label.Position)), "enumlabel", query.NewText(label.Name))
 			}
@@ -53,15 +53,15 @@ func init() {
 			}
 		}
 	})
-	define("pg_proc", onCatalog, addFunctions)
-	define("pg_operator", onCatalog, func(b *builder) {
+	define("pg_proc", onNothing, addFunctions)
+	define("pg_operator", onNothing, func(b *builder) {
 		for _, operator := range builtin.ListOperators() {
 			b.addRow("oid", operator.OID, "oprname", operator.Name, "oprnamespace", catalog.SystemSchemaOID, "oprowner", catalog.OwnerOID,
 				"oprkind", selectValue(operator.Left == nil, "l", "b"), "oprleft", getTypeOID(operator.Left), "oprright", operator.Right.OID,
 				"oprresult", operator.Result.OID, "oprcom", operator.Commutator, "oprnegate", operator.Negator, "oprcode", operator.Function.OID)
 		}
 	})
-	define("pg_cast", onCatalog, func(b *builder) {
+	define("pg_cast", onNothing, func(b *builder) {
 		for _, cast := range builtin.ListCasts() {
 			b.addRow("oid", cast.OID, "castsource", cast.Source.OID, "casttarget", cast.Target.OID, "castcontext", byte(cast.Context),
 				"castmethod", selectValue(cast.UsesText, "i", "b"))
@@ -188,7 +188,7 @@ func (b *builder) addType(dataType *types.Type, schema catalog.OID, functions fo
 }
 
 func addTypes(b *builder) {
-	for _, object := range catalog.ListObjects[catalog.Object](b.scope.Database) {
+	for _, object := range b.objects {
 		var dataType *types.Type
 		header := object.GetHeader()
 		if relation, isRelation := object.(*catalog.Relation); isRelation && relation.RowType != 0 {

@@ -112,10 +112,7 @@ var systemColumns = func() (columns []catalog.Column) {
 }()
 
 func addAttributes(b *builder) {
-	typeTable, layouts := systemTables[typeClass], map[catalog.OID][]query.Value{}
-	for _, row := range typeTable.getBuiltIns() {
-		layouts[catalog.OID(row[0].Integer())] = row
-	}
+	typeTable := systemTables[typeClass]
 	for _, relation := range b.listRelations() {
 		columns := b.listAttributes(relation)
 		if relation.Kind == catalog.KindTable || relation.Kind == catalog.KindSequence {
@@ -128,10 +125,8 @@ func addAttributes(b *builder) {
 				continue
 			}
 			dataType := b.scope.GetType(column.Type)
-			layout := layouts[column.Type]
-			if layout == nil {
-				layout = layouts[selectValue(dataType.Length < 0, types.Text, types.Int4).OID]
-			}
+			similarType := selectValue(column.Type < catalog.FirstUserOID, dataType, selectValue(dataType.Length < 0, types.Text, types.Int4))
+			layout := typeTable.getBuiltIns().findRows(0, query.NewInteger(int64(similarType.OID)))[0]
 			b.setColumns("atttypid", column.Type, "attlen", int(dataType.Length), "attndims", column.DimensionCount, "attnotnull", column.IsNotNull,
 				"attbyval", layout[typeTable.indexByName["typbyval"]], "attalign", layout[typeTable.indexByName["typalign"]],
 				"attstorage", layout[typeTable.indexByName["typstorage"]], "atthasdef", column.DefaultOID != 0, "attidentity", string(column.Identity),
@@ -240,7 +235,7 @@ func (b *builder) addReferences(dependent address, references []catalog.Referenc
 }
 
 func addDependencies(b *builder) {
-	for _, enum := range catalog.ListObjects[*catalog.UserType](b.scope.Database) {
+	for _, enum := range listObjects[*catalog.UserType](b) {
 		b.addDependency(address{typeClass, enum.OID, 0}, address{schemaClass, enum.Schema, 0}, "n")
 		b.addDependency(address{typeClass, enum.ArrayOID, 0}, address{typeClass, enum.OID, 0}, "i")
 	}
@@ -310,7 +305,7 @@ func addDescriptions(b *builder) {
 			b.addRow("objoid", described.oid, "classoid", described.class, "objsubid", described.column, "description", comment)
 		}
 	}
-	for _, object := range catalog.ListObjects[catalog.Object](b.scope.Database) {
+	for _, object := range b.objects {
 		header := object.GetHeader()
 		addDescription(address{getClass(object), header.OID, 0}, header.Comment)
 		if relation, isRelation := object.(*catalog.Relation); isRelation {

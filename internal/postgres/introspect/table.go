@@ -12,7 +12,6 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
-	"quorate/internal/sql/sqlstate"
 )
 
 // relationTable holds facts from the catalog of PostgreSQL 18.
@@ -24,19 +23,24 @@ var relationTable string
 // systemTable is a relation of pg_catalog or information_schema.
 type systemTable struct {
 	*catalog.Relation
+	// A row has the columns that are keys, then unused slots up to builtin.KeyColumnCount, and then the other columns.
+	keys []tableKey
+	// indexByName locates a column in a row, and slotTypes has the type at each index, or nil.
 	indexByName map[string]int
+	slotTypes   []*types.Type
 	// builtInLines holds the text of the rows that every database has.
 	builtInLines []string
 	// getDefaults returns a row with the zero value in each column that is not nullable.
 	getDefaults func() []query.Value
-	getBuiltIns func() [][]query.Value
+	getBuiltIns func() *rowSet
 }
 
 // dependency is what the rows of a table depend on.
 type dependency uint8
 
 const (
-	onCatalog dependency = iota
+	onNothing dependency = iota
+	onCatalog
 	// onSearchPath marks text with names that are qualified only where needed. It also depends on the formats of values.
 	onSearchPath
 	onSession
@@ -65,11 +69,6 @@ var emptyViews = strings.Fields(`pg_group pg_policies pg_rules pg_matviews pg_pu
 	attributes column_domain_usage domain_constraints domain_udt_usage domains parameters routines triggered_update_columns triggers transforms
 	user_defined_types column_options foreign_data_wrapper_options foreign_data_wrappers foreign_server_options foreign_servers
 	foreign_table_options foreign_tables user_mapping_options user_mappings`)
-
-var systemRows = builtin.AddRowsFunction(16101, "system_rows", func(c *builtin.Call, arguments []query.Value) (builtin.RowSource, error) {
-	rows, err := getRows(c, systemTables[catalog.OID(arguments[0].Integer())])
-	return iterateRows(rows), err
-})
 
 func iterateRows(rows [][]query.Value) builtin.RowSource {
 	return func() (row []query.Value, _ error) {
@@ -102,12 +101,16 @@ func init() {
 	}
 }
 
+// maxSlotCount is the width of builtin.KeyedSetModule. Only views without rows are wider.
+const maxSlotCount = 62
+
 func parseTable(fields []string) *systemTable {
 	relation := &catalog.Relation{Header: catalog.Header{OID: parseOID(fields[1]), Name: fields[3], Schema: catalog.SystemSchemaOID}, Kind: catalog.RelationKind(fields[4])}
 	if fields[2] == "1" {
 		relation.Schema = catalog.InformationSchemaOID
 	}
-	t := &systemTable{Relation: relation, indexByName: map[string]int{}}
+	t := &systemTable{Relation: relation, keys: keysByTable[relation.Name], indexByName: map[string]int{}}
+	t.slotTypes = make([]*types.Type, builtin.KeyColumnCount)
 	var targets []string
 	for index, definition := range strings.Fields(fields[5]) {
 		parts := strings.Split(definition, ":")
@@ -118,17 +121,26 @@ func parseTable(fields []string) *systemTable {
 		if dataType := types.FindByOID(column.Type); dataType == nil || !dataType.IsSupported() { // No such column has a value.
 			column.Type = types.Text.OID
 		}
-		relation.Columns, t.indexByName[column.Name] = append(relation.Columns, column), index
-		targets = append(targets, fmt.Sprintf("c%d AS c%d", index, index+1))
+		slot := slices.IndexFunc(t.keys, func(key tableKey) bool { return key.column == column.Name })
+		if slot < 0 {
+			slot, t.slotTypes = len(t.slotTypes), append(t.slotTypes, nil)
+		} else {
+			relation.SystemKeys = append(relation.SystemKeys, column.Number)
+		}
+		relation.Columns, t.indexByName[column.Name], t.slotTypes[slot] = append(relation.Columns, column), slot, types.FindByOID(column.Type)
+		value := selectValue(slot < maxSlotCount, "c"+strconv.Itoa(slot), "NULL")
+		targets = append(targets, value+" AS "+catalog.GetColumnStorageName(column.Number))
 	}
-	relation.SystemSource = "(SELECT " + strings.Join(targets, ", ") + " FROM " + systemRows.FormatCall(fields[1:2], nil) + ")"
+	relation.SystemSource = fmt.Sprintf("(SELECT %s FROM %s(%s(%d, %d)))",
+		strings.Join(targets, ", "), builtin.KeyedSetModule, builtin.PackFunction, systemRows.OID, relation.OID)
 	t.getDefaults, t.getBuiltIns = sync.OnceValue(t.buildDefaults), sync.OnceValue(t.parseBuiltIns)
 	return t
 }
 
 func (t *systemTable) buildDefaults() []query.Value {
-	row := make([]query.Value, len(t.Columns))
-	for index, column := range t.Columns {
+	row := make([]query.Value, len(t.slotTypes))
+	for _, column := range t.Columns {
+		index := t.indexByName[column.Name]
 		switch dataType := types.FindByOID(column.Type); {
 		case !column.IsNotNull:
 		case dataType == types.Int2Vector || dataType == types.OIDVector:
@@ -144,21 +156,25 @@ func (t *systemTable) buildDefaults() []query.Value {
 	return row
 }
 
-func (t *systemTable) parseBuiltIns() (rows [][]query.Value) {
+func (t *systemTable) parseBuiltIns() *rowSet {
+	b := &builder{table: t}
 	for _, line := range t.builtInLines {
-		row := make([]query.Value, len(t.Columns))
+		row := make([]query.Value, len(t.slotTypes))
 		for index, text := range strings.Split(line, "\t") {
 			var err error
 			if text != `\N` {
-				row[index], err = types.FindByOID(t.Columns[index].Type).ParseText(&types.Context{}, []byte(text))
+				row[t.indexByName[t.Columns[index].Name]], err = types.FindByOID(t.Columns[index].Type).ParseText(&types.Context{}, []byte(text))
 			}
 			if err != nil {
 				panic(fmt.Sprintf("relations.tsv: column %d of %s: %v", index+1, t.Name, err))
 			}
 		}
-		rows = append(rows, row)
+		b.rows = append(b.rows, row)
 	}
-	return slices.Clip(rows)
+	if generator, found := generators[t.Name]; found && generator.dependency == onNothing {
+		generator.addRows(b)
+	}
+	return newRowSet(slices.Clip(b.rows))
 }
 
 // builder collects the rows of one table.
@@ -166,6 +182,8 @@ type builder struct {
 	printer
 	session Session
 	table   *systemTable
+	// objects holds at least those that the requested rows describe.
+	objects []catalog.Object
 	rows    [][]query.Value
 }
 
@@ -183,7 +201,7 @@ func (b *builder) setColumns(pairs ...any) {
 		if !found {
 			panic(fmt.Sprintf("relation %s has no column %s", b.table.Name, pairs[0]))
 		}
-		if value := convertValue(types.FindByOID(b.table.Columns[index].Type), pairs[1]); value.Kind() != query.KindNull {
+		if value := convertValue(b.table.slotTypes[index], pairs[1]); value.Kind() != query.KindNull {
 			row[index] = value
 		}
 	}
@@ -243,9 +261,16 @@ func convertList[T any](dataType *types.Type, list []T) query.Value {
 	return types.NewArray(dataType.Element, elements)
 }
 
-func (b *builder) listRelations() []*catalog.Relation {
-	return catalog.ListObjects[*catalog.Relation](b.scope.Database)
+func listObjects[T catalog.Object](b *builder) (objects []T) {
+	for _, object := range b.objects {
+		if typed, matches := object.(T); matches {
+			objects = append(objects, typed)
+		}
+	}
+	return objects
 }
+
+func (b *builder) listRelations() []*catalog.Relation { return listObjects[*catalog.Relation](b) }
 
 // listUserRelations returns the user's relations of one kind.
 func (b *builder) listUserRelations(kind catalog.RelationKind) []*catalog.Relation {
@@ -254,62 +279,6 @@ func (b *builder) listUserRelations(kind catalog.RelationKind) []*catalog.Relati
 
 func (b *builder) getSchemaName(object catalog.Object) string {
 	return b.scope.FindSchemaByOID(object.GetHeader().Schema).Name
-}
-
-// rowsKey identifies the rows of a table.
-type rowsKey struct {
-	table, database catalog.OID
-	catalogVersion  uint64
-	searchPath      string
-	formats         types.Settings
-}
-
-// maxCachedValueCount bounds rowCache, at about 100 MB.
-const maxCachedValueCount = 2 << 20
-
-// rowCache holds the rows of the most recently read version of the catalog.
-var rowCache struct {
-	sync.Mutex
-	catalogVersion uint64
-	rows           map[rowsKey][][]query.Value
-	valueCount     int
-}
-
-func getRows(c *builtin.Call, table *systemTable) ([][]query.Value, error) {
-	generator, hasGenerator := generators[table.Name]
-	if !hasGenerator {
-		if table.Kind == catalog.KindView && !slices.Contains(emptyViews, table.Name) {
-			return nil, query.NewSQLError(sqlstate.FeatureNotSupported, `system view "%s" is not supported`, table.Name)
-		}
-		return table.getBuiltIns(), nil
-	}
-	session := c.Session.(Session)
-	scope := session.GetScope()
-	key := rowsKey{table: table.OID, database: scope.OID, catalogVersion: session.GetCatalog().Version}
-	if generator.dependency == onSearchPath {
-		key.searchPath, key.formats = fmt.Sprint(scope.SearchPath), c.Settings
-	}
-	rowCache.Lock()
-	rows, isCached := rowCache.rows[key]
-	rowCache.Unlock()
-	if isCached {
-		return rows, nil
-	}
-	b := &builder{printer: printer{scope: scope, values: &c.Context}, session: session, table: table, rows: table.getBuiltIns()}
-	if generator.addRows(b); b.err == nil && generator.dependency != onSession {
-		cacheRows(key, b.rows, len(b.rows)*len(table.Columns))
-	}
-	return b.rows, b.err
-}
-
-func cacheRows(key rowsKey, rows [][]query.Value, valueCount int) {
-	rowCache.Lock()
-	defer rowCache.Unlock()
-	if rowCache.rows == nil || rowCache.catalogVersion != key.catalogVersion || rowCache.valueCount > maxCachedValueCount {
-		rowCache.rows, rowCache.catalogVersion, rowCache.valueCount = map[rowsKey][][]query.Value{}, key.catalogVersion, 0
-	}
-	rowCache.rows[key] = rows
-	rowCache.valueCount += max(valueCount, 1)
 }
 
 func selectValue[T any](condition bool, ifTrue, ifFalse T) T {

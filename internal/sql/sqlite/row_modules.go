@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"math"
 	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
 
@@ -15,14 +19,20 @@ var rowModules = [...]struct {
 	name        string
 	columnCount int32
 	isCall      bool
-}{{builtin.RowsModule, 64, false}, {builtin.WideRowsModule, 1664, false}, {builtin.SetModule, 64, true}}
+	keyCount    int32
+}{
+	{builtin.RowsModule, 64, false, 0}, {builtin.WideRowsModule, 1664, false, 0},
+	{builtin.SetModule, 64, true, 0}, {builtin.KeyedSetModule, 62, true, builtin.KeyColumnCount},
+}
 
 // handleOffset locates the handle that precedes each sqlite3_module, sqlite3_vtab and sqlite3_vtab_cursor.
 const handleOffset = -4
 
 type rowCursor struct {
-	isCall bool
-	source builtin.RowSource
+	isCall, hasKeys bool
+	argumentColumn  int32
+	argument        []byte
+	source          builtin.RowSource
 	// row is nil at the end.
 	row     []query.Value
 	ordinal int64
@@ -54,26 +64,40 @@ func (i *imports) Xgo_vtab_connect(module, _, _, tableAddress, _ int32) int32 {
 
 // Xgo_vtab_best_index accepts only a plan that supplies the argument. info is a sqlite3_index_info.
 func (i *imports) Xgo_vtab_best_index(table, info int32) int32 {
-	const codeConstraint, constraintBytes, usageBytes, estimatedRowCount = 19, 12, 8, 1000
-	const constraintsOffset, usagesOffset, costOffset, rowCountOffset, usableOffset, omitOffset = 4, 16, 40, 48, 5, 4
+	const codeConstraint, operatorEqual, constraintBytes, usageBytes, scannedRowCount = 19, 2, 12, 8, 1000
+	const constraintsOffset, usagesOffset, planOffset, costOffset, rowCountOffset, operatorOffset, usableOffset, omitOffset = 4, 16, 20, 40, 48, 4, 5, 4
 	m := &i.memory
-	argumentColumn := rowModules[m.readInt32(table+handleOffset)-1].columnCount
+	module := &rowModules[m.readInt32(table+handleOffset)-1]
+	argumentUsage, keyUsage, keyColumn := int32(0), int32(0), module.keyCount
 	for index := range m.readInt32(info) {
-		constraint := m.readInt32(info+constraintsOffset) + constraintBytes*index
-		if m.readInt32(constraint) == argumentColumn && m.bytes[constraint+usableOffset] != 0 {
-			usage := m.readInt32(info+usagesOffset) + usageBytes*index
-			m.writeInt32(usage, 1)
-			m.bytes[usage+omitOffset] = 1
-			m.writeInt64(info+costOffset, int64(math.Float64bits(estimatedRowCount)))
-			m.writeInt64(info+rowCountOffset, estimatedRowCount)
-			return codeOK
+		constraint, usage := m.readInt32(info+constraintsOffset)+constraintBytes*index, m.readInt32(info+usagesOffset)+usageBytes*index
+		switch column := m.readInt32(constraint); {
+		case m.bytes[constraint+usableOffset] == 0 || m.bytes[constraint+operatorOffset] != operatorEqual:
+		case column == module.columnCount && argumentUsage == 0:
+			argumentUsage = usage
+		case column >= 0 && column < keyColumn && strings.EqualFold(m.aliasString(i.module.Xsqlite3_vtab_collation(info, index)), "BINARY"):
+			keyUsage, keyColumn = usage, column
 		}
 	}
-	return codeConstraint
+	if argumentUsage == 0 {
+		return codeConstraint
+	}
+	m.writeInt32(argumentUsage, 1)
+	m.bytes[argumentUsage+omitOffset] = 1
+	rowCount := int64(scannedRowCount)
+	if keyUsage != 0 { // The number of the plan is 1 plus the column.
+		m.writeInt32(keyUsage, 2)
+		m.writeInt32(info+planOffset, keyColumn+1)
+		rowCount = 2 + int64(keyColumn)
+	}
+	m.writeInt64(info+costOffset, int64(math.Float64bits(float64(rowCount))))
+	m.writeInt64(info+rowCountOffset, rowCount)
+	return codeOK
 }
 
 func (i *imports) Xgo_cur_open(table, cursorAddress int32) int32 {
-	cursor := &rowCursor{isCall: rowModules[i.memory.readInt32(table+handleOffset)-1].isCall}
+	module := &rowModules[i.memory.readInt32(table+handleOffset)-1]
+	cursor := &rowCursor{isCall: module.isCall, hasKeys: module.keyCount > 0, argumentColumn: module.columnCount}
 	i.memory.writeInt32(i.memory.readInt32(cursorAddress)+handleOffset, i.functions.postgres.cursors.add(cursor))
 	return codeOK
 }
@@ -82,11 +106,15 @@ func (c *Conn) getCursor(address int32) *rowCursor {
 	return c.functions.postgres.cursors.get(c.memory.readInt32(address + handleOffset))
 }
 
-func (i *imports) Xgo_cur_filter(address, _, _, _, arguments int32) int32 {
+func (i *imports) Xgo_cur_filter(address, plan, _, _, arguments int32) int32 {
 	cursor, packed := i.getCursor(address), bytes.Clone(i.readValue(i.getArgument(arguments, 0)).Bytes())
-	if cursor.ordinal = 0; !cursor.isCall {
+	if cursor.ordinal, cursor.argument = 0, packed; !cursor.isCall {
 		cursor.source = builtin.OpenPackedRows(packed)
 		return i.Xgo_cur_next(address)
+	}
+	if plan > 0 {
+		call, _ := types.CutRow(nil, packed)
+		packed = types.AppendRow(nil, append(call, query.NewInteger(int64(plan-1)), i.readValue(i.getArgument(arguments, 1))))
 	}
 	var err error
 	if cursor.source, err = i.functions.postgres.call.DispatchRows(packed); err != nil {
@@ -106,14 +134,21 @@ func (i *imports) Xgo_cur_next(address int32) int32 {
 }
 
 func (i *imports) Xgo_cur_column(address, context, column int32) int32 {
-	if row := i.getCursor(address).row; int(column) < len(row) {
-		i.setPostgresResult(context, row[column], nil)
+	if cursor := i.getCursor(address); column == cursor.argumentColumn { // The search for a term of an OR compares it again.
+		i.setPostgresResult(context, query.NewBlob(cursor.argument), nil)
+	} else if int(column) < len(cursor.row) {
+		i.setPostgresResult(context, cursor.row[column], nil)
 	}
 	return codeOK
 }
 
 func (i *imports) Xgo_cur_rowid(address, result int32) int32 {
-	i.memory.writeInt64(result, i.getCursor(address).ordinal)
+	cursor := i.getCursor(address)
+	rowid := cursor.ordinal
+	if cursor.hasKeys { // SQLite unites the searches for the terms of an OR by rowid, so it must not depend on the search.
+		rowid = int64(xxh3.Hash(types.AppendRow(nil, cursor.row)))
+	}
+	i.memory.writeInt64(result, rowid)
 	return codeOK
 }
 
