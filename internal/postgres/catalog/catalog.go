@@ -11,14 +11,14 @@ import (
 type Catalog struct {
 	// Version is drawn at random with each change. It is 0 for a SQLite file without TableName.
 	Version uint64
-	// NextOID is greater than every OID that was ever assigned.
-	NextOID OID
+	// NextStorage is greater than every storage and every OID of a database that was ever assigned.
+	NextStorage OID
 
 	databases map[OID]*Database
 }
 
 // Empty is the catalog of an upgraded cluster whose SQLite file has no TableName.
-var Empty = &Catalog{NextOID: FirstUserOID, databases: map[OID]*Database{}}
+var Empty = &Catalog{NextStorage: FirstUserOID, databases: map[OID]*Database{}}
 
 // Initial is the same for a new cluster. Its database is stored with the first change, so that a cluster that uses only
 // SQLite's dialect has no additional tables.
@@ -55,7 +55,7 @@ type Editor struct {
 // Edit returns an Editor that starts from c.
 func (c *Catalog) Edit() *Editor {
 	// The version is positive as a SQLite integer, and differs from that of the database in Initial.
-	next := &Catalog{Version: 2 + rand.Uint64N(1<<62), NextOID: c.NextOID, databases: maps.Clone(c.databases)}
+	next := &Catalog{Version: 2 + rand.Uint64N(1<<62), NextStorage: c.NextStorage, databases: maps.Clone(c.databases)}
 	e := &Editor{Catalog: next, changedKeys: map[RowKey]bool{}}
 	for oid := range c.databases {
 		if c.Version == 0 { // Nothing is stored yet.
@@ -65,10 +65,17 @@ func (c *Catalog) Edit() *Editor {
 	return e
 }
 
-// AllocateOID returns an OID that was never used.
-func (e *Editor) AllocateOID() OID {
-	e.NextOID++
-	return e.NextOID - 1
+// AllocateStorage returns a value for Relation.Storage that no database has used.
+func (e *Editor) AllocateStorage() OID {
+	e.NextStorage++
+	return e.NextStorage - 1
+}
+
+// AllocateOID returns an OID that d, a result of Editor.EditDatabase, has never used. Results show OIDs, so a counter
+// for all databases would make a transaction that defines an object conflict with the definitions in any other.
+func (d *Database) AllocateOID() OID {
+	d.NextOID++
+	return d.NextOID - 1
 }
 
 // EditDatabase returns the editor's own copy of the database with the given OID. The caller may assign its Header.
@@ -82,7 +89,7 @@ func (e *Editor) EditDatabase(oid OID) *Database {
 
 // CreateDatabase adds a database with the schema public.
 func (e *Editor) CreateDatabase(name string) *Database {
-	return e.addDatabase(Header{OID: e.AllocateOID(), Name: name})
+	return e.addDatabase(Header{OID: e.AllocateStorage(), Name: name})
 }
 
 func (e *Editor) addDatabase(header Header) *Database {

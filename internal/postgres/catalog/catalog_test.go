@@ -39,9 +39,9 @@ func (s storedTable) decodeCatalog(previous *Catalog) (*Catalog, error) {
 func createSampleCatalog() (editor *Editor, table, index *Relation) {
 	editor = Empty.Edit()
 	database := editor.CreateDatabase("shop")
-	table = &Relation{Header: Header{OID: editor.AllocateOID(), Name: "orders", Schema: PublicSchemaOID}, Kind: KindTable}
-	table.Storage, table.Columns = table.OID, []Column{{Number: 1, Name: "id", Type: 23, Modifier: NoModifier}}
-	index = &Relation{Header: Header{OID: editor.AllocateOID(), Name: "orders_id_idx", Schema: PublicSchemaOID}, Kind: KindIndex}
+	table = &Relation{Header: Header{OID: database.AllocateOID(), Name: "orders", Schema: PublicSchemaOID}, Kind: KindTable}
+	table.Storage, table.Columns = editor.AllocateStorage(), []Column{{Number: 1, Name: "id", Type: 23, Modifier: NoModifier}}
+	index = &Relation{Header: Header{OID: database.AllocateOID(), Name: "orders_id_idx", Schema: PublicSchemaOID}, Kind: KindIndex}
 	index.Index = &Index{Table: table.OID, Method: "btree", Keys: []IndexKey{{Column: 1}}}
 	editor.PutObject(database.OID, table)
 	editor.PutObject(database.OID, index)

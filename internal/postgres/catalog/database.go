@@ -14,13 +14,17 @@ type Database struct {
 	// Version is drawn at random with each change of the database or its objects. A counter could give a
 	// discarded change and its replacement the same value.
 	Version uint64 `json:"-"`
+	// NextOID is greater than the OID of every object that the database has had.
+	NextOID OID `json:"next_oid"`
 
 	objects map[OID]Object
 	names   map[objectName]Object
 	// dependents holds, sorted, the objects that reference each OID. The slices are shared between versions.
 	dependents map[OID][]OID
-	// owners holds the object of each secondary OID: a storage, a row type, an array type or a constraint.
+	// owners holds the object of each secondary OID: a row type, an array type or a constraint.
 	owners map[OID]OID
+	// storages holds the relation of each storage.
+	storages map[OID]OID
 	// tablesByConstraint holds, sorted, the tables that have a constraint of each name. The slices are shared too.
 	tablesByConstraint map[string][]OID
 	schemaOIDs         []OID
@@ -59,7 +63,7 @@ func listSecondaryOIDs(object Object) []OID {
 	var oids []OID
 	switch object := object.(type) {
 	case *Relation:
-		if oids = append(oids, object.Storage); object.RowType != 0 {
+		if object.RowType != 0 {
 			oids = append(oids, object.RowType, object.RowType+1)
 		}
 		for _, constraint := range object.Constraints {
@@ -68,20 +72,20 @@ func listSecondaryOIDs(object Object) []OID {
 	case *UserType:
 		oids = append(oids, object.ArrayOID)
 	}
-	return slices.DeleteFunc(oids, func(oid OID) bool { return oid == 0 })
+	return oids
 }
 
 func newDatabase(header Header) *Database {
 	return &Database{
 		Header: header, objects: map[OID]Object{}, names: map[objectName]Object{}, dependents: map[OID][]OID{}, owners: map[OID]OID{},
-		tablesByConstraint: map[string][]OID{},
+		storages: map[OID]OID{}, tablesByConstraint: map[string][]OID{}, NextOID: FirstUserOID,
 	}
 }
 
 func (d *Database) clone() *Database {
 	return &Database{
 		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
-		tablesByConstraint: maps.Clone(d.tablesByConstraint), schemaOIDs: d.schemaOIDs,
+		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs,
 	}
 }
 
@@ -139,6 +143,9 @@ func (d *Database) addObject(object Object) {
 	for _, secondary := range listSecondaryOIDs(object) {
 		d.owners[secondary] = oid
 	}
+	if relation, isRelation := object.(*Relation); isRelation && relation.Storage != 0 {
+		d.storages[relation.Storage] = oid
+	}
 	d.updateLists(object, insertOID)
 }
 
@@ -151,6 +158,9 @@ func (d *Database) removeObject(oid OID) {
 	delete(d.names, getObjectName(object))
 	for _, secondary := range listSecondaryOIDs(object) {
 		delete(d.owners, secondary)
+	}
+	if relation, isRelation := object.(*Relation); isRelation {
+		delete(d.storages, relation.Storage)
 	}
 	d.updateLists(object, deleteOID)
 }
@@ -174,7 +184,12 @@ func RegisterSystemObjects(objects ...Object) {
 // FindObject returns the object with the given OID, or nil.
 func (d *Database) FindObject(oid OID) Object { return cmp.Or(d.objects[oid], system.objects[oid]) }
 
-// FindOwner returns the object whose storage, row type, array type or constraint has the given OID, or nil.
+// FindStorage returns the relation with the given storage, or nil.
+func (d *Database) FindStorage(storage OID) *Relation {
+	return d.FindRelationByOID(d.storages[storage])
+}
+
+// FindOwner returns the object whose row type, array type or constraint has the given OID, or nil.
 func (d *Database) FindOwner(oid OID) Object {
 	return d.FindObject(cmp.Or(d.owners[oid], system.owners[oid]))
 }

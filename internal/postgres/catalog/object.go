@@ -1,6 +1,6 @@
 package catalog
 
-// OID identifies an object. All databases draw from one counter, so it is unique in the cluster.
+// OID identifies an object. It is unique in its database.
 type OID = uint32
 
 // The OIDs that are fixed. Each database has its own schema with PublicSchemaOID.

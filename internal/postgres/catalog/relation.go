@@ -22,7 +22,7 @@ type Relation struct {
 	Header
 	Kind RelationKind `json:"kind"`
 	// Storage identifies the SQLite table or index, or the row of a sequence's state. A rewrite replaces it. It is
-	// 0 for a view, and for an index that is the rowid or that has no b-tree.
+	// unique in the cluster, and 0 for a view, and for an index that is the rowid or that has no b-tree.
 	Storage OID `json:"storage,omitempty"`
 	// RowType is the OID of the composite type of a table or a view, and RowType+1 that of its array type.
 	RowType OID `json:"row_type,omitempty"`

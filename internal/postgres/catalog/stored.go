@@ -51,7 +51,7 @@ type Row struct {
 
 type catalogDefinition struct {
 	FormatVersion int `json:"format_version"`
-	NextOID       OID `json:"next_oid"`
+	NextStorage   OID `json:"next_storage"`
 }
 
 // Finish ends the changes, and returns the rows to replace or delete, sorted by key.
@@ -81,7 +81,7 @@ func (e *Editor) getDefinition(key RowKey) (kind string, definition any) {
 	database := e.databases[key.Database]
 	switch {
 	case key.Database == 0:
-		return rowCatalog, catalogDefinition{formatVersion, e.NextOID}
+		return rowCatalog, catalogDefinition{formatVersion, e.NextStorage}
 	case database == nil:
 		return "", nil
 	case key.OID == 0:
@@ -155,7 +155,7 @@ func (d *Decoder) decodeCatalog(row *Row) error {
 	if definition.FormatVersion != formatVersion {
 		return fmt.Errorf("it has format version %d, this program supports %d", definition.FormatVersion, formatVersion)
 	}
-	d.Result = &Catalog{Version: row.Version, NextOID: definition.NextOID, databases: map[OID]*Database{}}
+	d.Result = &Catalog{Version: row.Version, NextStorage: definition.NextStorage, databases: map[OID]*Database{}}
 	return nil
 }
 

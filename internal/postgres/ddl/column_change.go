@@ -77,7 +77,7 @@ func convertColumn(c *change, table *catalog.Relation, column *catalog.Column, d
 		converted.Collation = resolveCollation(to.Type, definition.CollClause.GetCollname())
 		if number == table.RowidColumn && !isInteger(to.Type.OID) {
 			table.RowidColumn = 0
-			c.editRelation(table.FindPrimaryKey().Index, func(index *catalog.Relation) { index.Storage = c.editor.AllocateOID() })
+			c.editRelation(table.FindPrimaryKey().Index, func(index *catalog.Relation) { index.Storage = c.editor.AllocateStorage() })
 		}
 	})
 	if column.Default != nil {

@@ -56,7 +56,7 @@ func checkConstraintNameIsFree(table *catalog.Relation, name string) {
 
 // storeConstraint adds constraint under a new OID, and has the existing rows validated.
 func storeConstraint(c *change, oid catalog.OID, constraint catalog.Constraint) {
-	constraint.OID = c.editor.AllocateOID()
+	constraint.OID = c.Scope.AllocateOID()
 	constraint.IsNotValid = constraint.IsNotValid && c.before.FindRelationByOID(oid) != nil
 	c.editRelation(oid, func(table *catalog.Relation) {
 		checkConstraintNameIsFree(table, constraint.Name)

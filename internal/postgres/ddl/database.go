@@ -63,7 +63,6 @@ func dropDatabase(c *change, statement *ast.DropdbStmt) string {
 			c.changedOIDs[object.GetHeader().OID] = true
 		}
 		c.editor.DropDatabase(database.OID)
-		// The second phase then finds none of the objects, because OIDs are unique in the cluster.
 		c.before, c.Scope.Database, c.hasChanges = database, &catalog.Database{}, true
 	}
 	return "DROP DATABASE"
@@ -97,7 +96,7 @@ func createSchema(c *change, statement *ast.CreateSchemaStmt) string {
 	refuseIf(name == "", "CREATE SCHEMA without a name")
 	refuseIf(len(statement.SchemaElts) > 0, "CREATE SCHEMA with objects")
 	if checkSchemaNameIsFree(c, name, statement.IfNotExists) {
-		c.putObject(&catalog.Schema{Header: catalog.Header{OID: c.editor.AllocateOID(), Name: name}})
+		c.putObject(&catalog.Schema{Header: catalog.Header{OID: c.Scope.AllocateOID(), Name: name}})
 	}
 	return "CREATE SCHEMA"
 }

@@ -33,12 +33,12 @@ func createEnum(c *change, statement *ast.CreateEnumStmt) string {
 	name := newRangeVar(listStrings(statement.TypeName))
 	schema := c.resolveCreationSchema(name)
 	c.checkTypeName(schema, name.Relname)
-	enum := &catalog.UserType{Header: catalog.Header{OID: c.editor.AllocateOID(), Name: name.Relname, Schema: schema}, ArrayOID: c.editor.AllocateOID()}
+	enum := &catalog.UserType{Header: catalog.Header{OID: c.Scope.AllocateOID(), Name: name.Relname, Schema: schema}, ArrayOID: c.Scope.AllocateOID()}
 	for index, label := range listStrings(statement.Vals) {
 		if checkLabelLength(label); findLabel(enum, label) >= 0 {
 			fail(sqlstate.UniqueViolation, `enum label "%s" used more than once`, label)
 		}
-		enum.Labels = append(enum.Labels, catalog.EnumLabel{OID: c.editor.AllocateOID(), Name: label, Position: float64(index + 1)})
+		enum.Labels = append(enum.Labels, catalog.EnumLabel{OID: c.Scope.AllocateOID(), Name: label, Position: float64(index + 1)})
 	}
 	c.putObject(enum)
 	return "CREATE TYPE"
@@ -64,7 +64,7 @@ func alterEnum(c *change, statement *ast.AlterEnumStmt) string {
 				index++
 			}
 		}
-		enum.Labels = slices.Insert(enum.Labels, index, catalog.EnumLabel{OID: c.editor.AllocateOID(), Name: statement.NewVal, Position: choosePosition(enum.Labels, index)})
+		enum.Labels = slices.Insert(enum.Labels, index, catalog.EnumLabel{OID: c.Scope.AllocateOID(), Name: statement.NewVal, Position: choosePosition(enum.Labels, index)})
 		c.putObject(enum)
 	}
 	return "ALTER TYPE"

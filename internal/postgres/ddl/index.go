@@ -162,7 +162,7 @@ func addIndex(c *change, name string, definition *catalog.Index, options []strin
 // rebuildIndex gives index a new b-tree, unless it has none or the statement already builds one.
 func rebuildIndex(c *change, index *catalog.Relation) {
 	if former := c.before.FindRelationByOID(index.OID); former != nil && index.Storage == former.Storage && index.Storage != 0 {
-		c.editRelation(index.OID, func(index *catalog.Relation) { index.Storage = c.editor.AllocateOID() })
+		c.editRelation(index.OID, func(index *catalog.Relation) { index.Storage = c.editor.AllocateStorage() })
 	}
 }
 

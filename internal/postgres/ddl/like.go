@@ -57,7 +57,7 @@ func copyLikeDefinitions(c *change, oid catalog.OID, like *ast.TableLikeClause) 
 		case original.Default != nil && like.Options&likeDefaults != 0, original.Generated != nil && like.Options&likeGenerated != 0:
 			c.editColumn(oid, number, func(column *catalog.Column) {
 				column.Default, column.Generated = original.Default, copyExpression(original.Generated)
-				column.IsVirtual, column.DefaultOID = original.IsVirtual, c.editor.AllocateOID()
+				column.IsVirtual, column.DefaultOID = original.IsVirtual, c.Scope.AllocateOID()
 			})
 		}
 	}

@@ -106,14 +106,14 @@ func (c *change) newRelationInSchema(schema catalog.OID, name string, kind catal
 		c.failOrSkip(isSkipped, sqlstate.DuplicateTable, `relation "%s" already exists`, name)
 		return nil
 	}
-	relation := &catalog.Relation{Header: catalog.Header{OID: c.editor.AllocateOID(), Name: name, Schema: schema}, Kind: kind}
+	relation := &catalog.Relation{Header: catalog.Header{OID: c.Scope.AllocateOID(), Name: name, Schema: schema}, Kind: kind}
 	if kind != catalog.KindView {
-		relation.Storage = relation.OID
+		relation.Storage = c.editor.AllocateStorage()
 	}
 	if kind == catalog.KindTable || kind == catalog.KindView {
 		c.checkTypeName(schema, name)
-		relation.RowType = c.editor.AllocateOID()
-		c.editor.AllocateOID() // It is that of the array type.
+		relation.RowType = c.Scope.AllocateOID()
+		c.Scope.AllocateOID() // It is that of the array type.
 	}
 	return relation
 }

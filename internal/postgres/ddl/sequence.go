@@ -195,7 +195,7 @@ func addIdentity(c *change, table catalog.OID, number int, clause *ast.Constrain
 func restartSequence(c *change, sequence *catalog.Relation, value int64) {
 	checkSequenceValue(sequence.Sequence, "RESTART", value)
 	if c.work.sequenceStarts[sequence.OID] = value; c.before.FindRelationByOID(sequence.OID) != nil {
-		c.editRelation(sequence.OID, func(sequence *catalog.Relation) { sequence.Storage = c.editor.AllocateOID() })
+		c.editRelation(sequence.OID, func(sequence *catalog.Relation) { sequence.Storage = c.editor.AllocateStorage() })
 	}
 }
 

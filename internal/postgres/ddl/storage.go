@@ -37,7 +37,7 @@ func rewriteTable(c *change, oid catalog.OID) {
 	if former := c.before.FindRelationByOID(oid); former == nil || former.Storage != c.getRelation(oid).Storage {
 		return
 	}
-	c.editRelation(oid, func(table *catalog.Relation) { table.Storage = c.editor.AllocateOID() })
+	c.editRelation(oid, func(table *catalog.Relation) { table.Storage = c.editor.AllocateStorage() })
 	for _, index := range c.Scope.ListIndexes(oid) {
 		rebuildIndex(c, index)
 	}

@@ -244,7 +244,7 @@ func setDefault(c *change, table catalog.OID, number int, expression ir.Expr) {
 		}
 		expression = c.coerceToColumn(expression, column)
 		if constant, isConstant := expression.(*ir.Const); !isConstant || !constant.IsNull() {
-			column.Default, column.DefaultOID = c.storeExpression(expression), c.editor.AllocateOID()
+			column.Default, column.DefaultOID = c.storeExpression(expression), c.Scope.AllocateOID()
 		}
 	})
 }
@@ -253,7 +253,7 @@ func setSequenceDefault(c *change, table catalog.OID, number int, sequence *cata
 	name := deparse.QuoteLiteral(c.Scope.QualifyName(sequence.Schema, sequence.Name))
 	c.editColumn(table, number, func(column *catalog.Column) {
 		column.Default = &catalog.Expression{SQL: "nextval(" + name + "::regclass)", References: []catalog.Reference{{OID: sequence.OID}}}
-		column.DefaultOID = c.editor.AllocateOID()
+		column.DefaultOID = c.Scope.AllocateOID()
 	})
 }
 
@@ -263,7 +263,7 @@ func setGenerated(c *change, table catalog.OID, number int, node *ast.Node) {
 		fail(sqlstate.InvalidObjectDefinition, "generation expression is not immutable")
 	}
 	c.editColumn(table, number, func(column *catalog.Column) {
-		column.Generated, column.DefaultOID = c.storeExpression(c.coerceToColumn(expression, column)), c.editor.AllocateOID()
+		column.Generated, column.DefaultOID = c.storeExpression(c.coerceToColumn(expression, column)), c.Scope.AllocateOID()
 	})
 }
 

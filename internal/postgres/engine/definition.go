@@ -32,7 +32,7 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 	if err := e.requestAccess(AccessSchema, ddl.DescribeStatement(e.statement.SQL)); err != nil {
 		return query.Outcome{}, err
 	}
-	e.transaction.firstPrivateOID = cmp.Or(e.transaction.firstPrivateOID, e.catalog.NextOID)
+	e.transaction.firstPrivateStorage = cmp.Or(e.transaction.firstPrivateStorage, e.catalog.NextStorage)
 	result, err := e.executeDefinition(node, definitionStorage{e.connection, e})
 	hasNewCatalog := err == nil && result.Catalog != e.catalog
 	if hasNewCatalog {
@@ -76,7 +76,7 @@ func (r *definitionRecorder) ExecuteDefinition(sql string) error {
 
 func (*definitionRecorder) EditSchema(string) error { return nil }
 
-// QueryRow runs only the query that decides whether TRUNCATE assigns OIDs, on which later names depend.
+// QueryRow runs only the query that decides whether TRUNCATE assigns storages, on which later names depend.
 func (r *definitionRecorder) QueryRow(sql string, _ ...query.Value) ([]query.Value, error) {
 	if !ddl.IsEmptinessQuery(sql) {
 		return nil, nil

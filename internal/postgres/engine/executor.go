@@ -57,8 +57,8 @@ type nameContext struct {
 
 // transactionState is what the statements since Executor.BeginTransaction have done.
 type transactionState struct {
-	// firstPrivateOID is the first OID that the transaction has assigned, or 0.
-	firstPrivateOID catalog.OID
+	// firstPrivateStorage is the first storage that the transaction has assigned, or 0.
+	firstPrivateStorage catalog.OID
 	// immediateKeys holds the deferred foreign keys that SET CONSTRAINTS has made immediate.
 	immediateKeys map[catalog.OID]bool
 }

@@ -99,8 +99,8 @@ func (s *sequenceRun) loadRow(storage catalog.OID) (sequence.Row, error) {
 
 // findPrivateState returns nil for a sequence that has a counter.
 func (s *sequenceRun) findPrivateState(storage catalog.OID) (*sequence.State, error) {
-	firstPrivateOID := s.executor.transaction.firstPrivateOID
-	if s.inputs.Role != RolePreview && (firstPrivateOID == 0 || storage < firstPrivateOID) {
+	firstPrivateStorage := s.executor.transaction.firstPrivateStorage
+	if s.inputs.Role != RolePreview && (firstPrivateStorage == 0 || storage < firstPrivateStorage) {
 		if s.inputs.Sequences == nil {
 			return nil, query.NewSQLError(sqlstate.ReadOnlyTransaction, "cannot change a sequence in a read-only transaction")
 		}

@@ -39,8 +39,7 @@ func (e *Executor) findStorage(name string) *catalog.Relation {
 	if err != nil || e.names.scope.Database == nil {
 		return nil
 	}
-	relation, _ := e.names.scope.FindOwner(catalog.OID(storage)).(*catalog.Relation)
-	return relation
+	return e.names.scope.FindStorage(catalog.OID(storage))
 }
 
 // RecordFailedRow implements sqlite.FailedRowObserver.

@@ -106,6 +106,18 @@ func TestCachedPlanFollowsSchemaAndSearchPath(t *testing.T) {
 	requireEqual(t, clerk.MustRun(selectSQL, "0"), "1|4")
 }
 
+func TestSchemaChangesInTwoDatabasesDoNotConflict(t *testing.T) {
+	node := newTestNode(t)
+	d, other := node.CreateDatabase("shop"), node.CreateDatabase("other")
+	open := node.beginTransaction()
+	open.runPostgres(d, createOrderSQL)
+	requireEqual(t, open.runPostgres(d, insertOrderSQL), "1")
+	other.MustRun(createOrderSQL)
+	requireEqual(t, other.MustRun(insertOrderSQL), "1")
+	require.NoError(t, open.commitToNode())
+	requireEqual(t, d.MustRun(insertOrderSQL)+other.MustRun(insertOrderSQL), "22")
+}
+
 func TestSequenceLeavesNoGapAtRestartOrRepetition(t *testing.T) {
 	node := newJobNode(t)
 	d := node.CreateDatabase("shop", createOrderSQL)
