@@ -13,7 +13,7 @@ type Column struct {
 	TypeOID      uint32
 	TypeModifier int32
 	// ValueTypeOID, if not 0, is the built-in type whose stored form the values have instead of that of TypeOID.
-	// It is text for a type whose output needs the catalog, such as an enum.
+	// It is text for an enum, and FormattedValueOID for any other type whose output needs the catalog.
 	ValueTypeOID uint32
 	// TableOID and AttributeNumber are 0 for an expression.
 	TableOID        uint32

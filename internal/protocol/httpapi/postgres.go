@@ -20,6 +20,7 @@ type postgresRequest struct {
 	// isReported has one element for each statement that has not ended. Of a script, only the last result is reported.
 	isReported []bool
 	formats    types.Context
+	// valueTypes has nil for a column of query.FormattedValueOID.
 	valueTypes []*types.Type
 	row        []query.Value
 	text       []byte
@@ -104,7 +105,10 @@ func (p *postgresRequest) BeginRows(columns []query.Column) error {
 		if valueType == nil {
 			return query.NewError(query.ClassInvalid, "column %q of the type with OID %d has no text format", column.Name, column.TypeOID)
 		}
-		p.valueTypes, column.DeclaredType = append(p.valueTypes, valueType), valueType.SQLName
+		if column.DeclaredType = valueType.SQLName; column.ValueTypeOID == query.FormattedValueOID {
+			valueType, column.DeclaredType = nil, types.Text.SQLName
+		}
+		p.valueTypes = append(p.valueTypes, valueType)
 	}
 	return p.ResultWriter.BeginRows(columns)
 }
@@ -123,6 +127,11 @@ func (p *postgresRequest) WriteRow(row []query.Value) (err error) {
 			continue
 		}
 		if value.Kind() == query.KindNull || valueType == types.Float8 && isFinite {
+			continue
+		}
+		if valueType == nil {
+			text, _, _ := query.SplitFormatted(value)
+			p.row[index] = query.NewTextBytes(text)
 			continue
 		}
 		if p.text, err = valueType.AppendText(&p.formats, p.text, value); err != nil {

@@ -27,6 +27,27 @@ type resultEncoder struct {
 type typedField struct {
 	valueType *types.Type
 	isBinary  bool
+	// isFormatted says that the values come from query.AppendFormatted.
+	isFormatted bool
+}
+
+func (f typedField) appendValue(formats *types.Context, buffer []byte, value query.Value) ([]byte, error) {
+	switch {
+	case f.isFormatted:
+	case f.isBinary:
+		return f.valueType.AppendBinary(formats, buffer, value)
+	default:
+		return f.valueType.AppendText(formats, buffer, value)
+	}
+	text, binaryFormat, hasBinaryFormat := query.SplitFormatted(value)
+	switch {
+	case !f.isBinary:
+		return append(buffer, text...), nil
+	case hasBinaryFormat:
+		return append(buffer, binaryFormat...), nil
+	default:
+		return nil, query.NewSQLError(sqlstate.UndefinedFunction, "no binary output function is available for the value %.64q", text)
+	}
 }
 
 func (e *resultEncoder) startStatement(out *output, run *execution) {
@@ -66,10 +87,8 @@ func (e *resultEncoder) selectFormats(columns []query.Column) error {
 	for index := range columns {
 		column := &columns[index]
 		field := typedField{valueType: types.FindByOID(cmp.Or(column.ValueTypeOID, column.TypeOID)), isBinary: e.run.resultFormats.IsBinary(index)}
-		// The executing node has formatted a value such as a regclass as text.
-		if field.valueType == nil || field.isBinary && field.valueType.OID != column.TypeOID && column.TypeOID < types.FirstUserOID {
-			return query.NewSQLError(sqlstate.FeatureNotSupported, "column %q of the type with OID %d has no output function for this format",
-				column.Name, column.TypeOID)
+		if field.isFormatted = column.ValueTypeOID == query.FormattedValueOID; field.valueType == nil {
+			return query.NewSQLError(sqlstate.FeatureNotSupported, "column %q of the type with OID %d has no output function", column.Name, column.TypeOID)
 		}
 		e.typedFields = append(e.typedFields, field)
 	}
@@ -116,7 +135,7 @@ func (e *resultEncoder) appendRow(row []query.Value) (err error) {
 	return err
 }
 
-func (e *resultEncoder) appendTypedRow(buffer []byte, row []query.Value) (_ []byte, err error) {
+func (e *resultEncoder) appendTypedRow(buffer []byte, row []query.Value) ([]byte, error) {
 	start, formats := len(buffer), e.run.settings.GetFormats()
 	buffer = binary.BigEndian.AppendUint16(wire.BeginMessage(buffer, 'D'), uint16(len(e.typedFields)))
 	for index, field := range e.typedFields {
@@ -124,12 +143,7 @@ func (e *resultEncoder) appendTypedRow(buffer []byte, row []query.Value) (_ []by
 		if row[index].Kind() == query.KindNull {
 			continue
 		}
-		var extended []byte
-		if field.isBinary {
-			extended, err = field.valueType.AppendBinary(formats, buffer, row[index])
-		} else {
-			extended, err = field.valueType.AppendText(formats, buffer, row[index])
-		}
+		extended, err := field.appendValue(formats, buffer, row[index])
 		if err != nil {
 			return buffer[:start], err
 		}

@@ -1,0 +1,44 @@
+# Advisory locks are granted through the log, and fence their holder's writes
+
+Status: current
+
+## Problem
+
+Rails, Prisma, Flyway and most other migration tools take `pg_advisory_lock` before anything else. PostgreSQL ties such a lock to
+one process and its socket. Here the client's node, the leader and the link between them can each fail, and the leader changes
+every 90 s in the main job. Two holders at once would run one migration twice.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| In the leader's memory, taken again after an election, as row locks are | One round trip for a grant. But a new leader cannot tell a dead member from a slow one, so it must either grant nothing for a whole lease after each kill, or risk a second holder. Rejected without building it |
+| Rows of a table, written by the SQL function | The grant would be part of its transaction: invisible until `COMMIT` and undone by `ROLLBACK`, while a session lock is neither. Backups would hold locks |
+| **One replicated record, owned by a table in the leader's memory** | A grant costs a commit. Waiters, deadlock detection and releases need no log |
+
+The client's node recognizes the call when it is the whole statement, and computes its arguments with an ordinary query. That
+covers the tools above as far as their statements are known from memory; none of them was run for this entry. A call for each row,
+as the job queues GoodJob and Que make, would have to block inside SQLite, possibly on the writer that must commit the grant.
+
+## Design
+
+- **Messages state sets, not changes.** An answer can be lost and a canceled request can still be granted. Each message has the
+  holder's whole set and a version, so repeating or reordering it is harmless, and the renewal each second removes orphans.
+- **A lease only frees locks; it protects no write.** A paused node resumes with its client's write already in the socket. Each
+  call of a holder therefore carries its ID, and the leader refuses it unless the holder has grants. With that check removed,
+  `TestPausedHolderCannotWriteAfterLosingItsLock` fails with both writes committed.
+- **All locks of a process expire together**, and a further lock is refused unless the earlier ones are still granted. So "has any
+  grant" proves "has all", and a write carries no list. A waiter of an expired process is removed for the same reason.
+- **Nothing is revoked during a write of the holder**, or a long write could commit after the next holder's grant. A new leader
+  needs no such count, because it has applied all earlier terms.
+- **A release is answered from memory.** If an election undoes it, the next renewal repeats it.
+
+## Limits and next steps
+
+- Each grant rewrites all system records, in groups. The cost grows with the number of locks held, so the limit is 10,000.
+  The rate was not measured.
+- The locks of a replaced node stay for the whole lease of 10 s. Revoking them at the membership change would be safe for the
+  database, but would shorten the time in which a live process can close its connections.
+- A cycle that a reordering of the queue would resolve is reported as a deadlock. PostgreSQL reorders.
+- A cycle through a row lock is not detected, and ends at the row lock's timeout.
+- The fault harness has no workload with these locks yet.
