@@ -23,7 +23,7 @@ const maxExtractedLiteralCount = 16000
 type compiledPlan struct {
 	*lower.Plan
 	columns []query.Column
-	// textTypes has the type of each result column that is delivered as text, and nil for the others. It is nil without any.
+	// textTypes has the type of each result column that is delivered formatted, and nil for the others. It is nil without any.
 	textTypes []*types.Type
 	// pinnedTexts has the text of each of PinnedLiterals.
 	pinnedTexts []string
@@ -182,7 +182,7 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 				plan.textTypes = make([]*types.Type, len(plan.columns))
 			}
 			// The type cstring says that the binary format differs from the text.
-			if plan.textTypes[index], plan.columns[index].ValueTypeOID = column.Type, types.Cstring.OID; column.Type.Kind == types.KindEnum {
+			if plan.textTypes[index], plan.columns[index].ValueTypeOID = column.Type, query.FormattedValueOID; column.Type.Kind == types.KindEnum {
 				plan.columns[index].ValueTypeOID = types.Text.OID
 			}
 		}

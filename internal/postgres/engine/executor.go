@@ -330,15 +330,25 @@ func (d *rowDelivery) WriteRow(row []query.Value) error {
 	return d.failure
 }
 
-// convertRow replaces the values whose format needs the catalog by their text.
+// convertRow replaces the values whose format needs the catalog by their formats.
 func (d *rowDelivery) convertRow(row []query.Value) (err error) {
 	d.text = d.text[:0]
 	for index, dataType := range d.plan.textTypes {
-		if start := len(d.text); dataType != nil && row[index].Kind() != query.KindNull {
-			if d.text, err = dataType.AppendText(&d.executor.environment.Context, d.text, row[index]); err != nil {
-				return err
-			}
+		value, start, context := row[index], len(d.text), &d.executor.environment.Context
+		if dataType == nil || value.Kind() == query.KindNull {
+			continue
+		}
+		appendText := func(buffer []byte) ([]byte, error) { return dataType.AppendText(context, buffer, value) }
+		appendBinary := func(buffer []byte) ([]byte, error) { return dataType.AppendBinary(context, buffer, value) }
+		if d.plan.columns[index].ValueTypeOID == query.FormattedValueOID {
+			d.text, err = query.AppendFormatted(d.text, appendText, appendBinary)
+			row[index] = query.NewBlob(d.text[start:])
+		} else {
+			d.text, err = appendText(d.text)
 			row[index] = query.NewTextBytes(d.text[start:])
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -87,10 +87,21 @@ func findRefusal(decoded *query.Statement, text string, summary scan.Summary, ha
 		return "has named parameters: write $1, $2 in a PostgreSQL database"
 	case hasNext && len(decoded.Parameters) > 0:
 		return "has parameters and holds several statements"
-	case summary.IsSessionCommand, summary.ReadsSequenceState, scanner.Next().IsWord("copy"):
+	case summary.IsSessionCommand, summary.ReadsSequenceState, scanner.Next().IsWord("copy"), callsSetConfig(text):
 		return "needs a session: use the PostgreSQL protocol, or the URL parameters transaction, search_path and timezone"
 	}
 	return ""
+}
+
+// callsSetConfig finds a call that would have no effect on the later statements of the request.
+func callsSetConfig(text string) bool {
+	scanner := scan.NewScanner(text)
+	for token := scanner.Next(); token.Kind != scan.End; token = scanner.Next() {
+		if token.IsWord("set_config") {
+			return true
+		}
+	}
+	return false
 }
 
 // BeginRows implements query.ResultWriter.

@@ -1,12 +1,15 @@
 package pgwire
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"quorate/internal/harness/require"
 )
@@ -64,5 +67,67 @@ func TestCommonTranscriptsInAPostgresDatabase(t *testing.T) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(path, func(t *testing.T) { checkTranscript(t, path, startPostgresDatabase(t, newTestNode(t)), nil) })
+	}
+}
+
+func TestValuesThatNeedTheCatalogHaveBothFormats(t *testing.T) {
+	client := connectClient(t, startPostgresDatabase(t, newTestNode(t)))
+	executeSQL(t, client, "CREATE TYPE state AS ENUM ('open', 'paid'); CREATE TABLE t (states state[]); INSERT INTO t VALUES ('{paid,open}')")
+	for _, name := range []string{"state", "_state"} {
+		loaded, err := client.LoadType(t.Context(), name)
+		require.NoError(t, err)
+		client.TypeMap().RegisterType(loaded)
+	}
+	const sql = "SELECT states, states[1], 't'::regclass, 't'::regclass::oid, ROW(7, 'a'::text) FROM t"
+	text := client.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read()
+	if require.NoError(t, text.Err); fmt.Sprintf("%s %s", text.Rows[0][:3], text.Rows[0][4]) != "[{paid,open} paid t] (7,a)" {
+		t.Errorf("the text formats are %q", text.Rows[0])
+	}
+	var states []string
+	var state string
+	var reference, oid []byte
+	var record any
+	rows, _ := client.Query(t.Context(), sql, pgx.QueryResultFormats{pgx.BinaryFormatCode})
+	defer rows.Close()
+	if rows.Next() {
+		reference, oid = rows.RawValues()[2], rows.RawValues()[3]
+		require.NoError(t, rows.Scan(&states, &state, nil, nil, &record))
+	}
+	if actual := fmt.Sprint(states, state, record); actual != "[paid open]paid[7 a]" || len(oid) != 4 || !bytes.Equal(reference, oid) {
+		t.Errorf("the binary formats give %s, the regclass %x and the OID %x, with the error %v", actual, reference, oid, rows.Err())
+	}
+}
+
+func TestLargeCopyRunsInChunksAndIsAtomic(t *testing.T) {
+	const rowCount = 40000
+	client := connectClient(t, startPostgresDatabase(t, newTestNode(t)))
+	executeSQL(t, client, "CREATE TABLE t (id integer PRIMARY KEY, note text)")
+	var input strings.Builder
+	input.WriteString("id,note\n")
+	for index := range rowCount {
+		fmt.Fprintf(&input, "%d,\"%s\n%d\"\n", index, strings.Repeat("x", 80), index)
+	}
+	fmt.Fprintf(&input, "-1,%s\n", strings.Repeat("y", 3*copyChunkBytes))
+	for suffix, expected := range map[string]int64{"": rowCount + 1, "0,duplicate\n": 0} {
+		executeSQL(t, client, "DELETE FROM t")
+		executeSQL(t, client, "BEGIN")
+		tag, err := client.PgConn().CopyFrom(t.Context(), strings.NewReader(input.String()+suffix), "COPY t FROM STDIN (FORMAT csv, HEADER)")
+		executeSQL(t, client, "COMMIT")
+		var storedCount int64
+		require.NoError(t, client.QueryRow(t.Context(), "SELECT count(*) FROM t WHERE id < 0 OR note LIKE '%' || chr(10) || id").Scan(&storedCount))
+		if (err == nil) != (suffix == "") || tag.RowsAffected() != expected || storedCount != expected {
+			t.Errorf("COPY reported %d rows and stored %d, with the error %v; expected %d", tag.RowsAffected(), storedCount, err, expected)
+		}
+	}
+}
+
+func TestUserNameSelectsItsDatabaseIfThatExists(t *testing.T) {
+	address := strings.TrimSuffix(strings.TrimPrefix(startPostgresDatabase(t, newTestNode(t)), "postgres://quorate"), "/billing")
+	for user, expected := range map[string]string{"billing": "billing", "clerk": "quorate"} {
+		var actual string
+		err := connectClient(t, "postgres://"+user+address).QueryRow(t.Context(), "SELECT current_database()").Scan(&actual)
+		if err != nil || actual != expected {
+			t.Errorf("user %s reached the database %q with the error %v, expected %s", user, actual, err, expected)
+		}
 	}
 }

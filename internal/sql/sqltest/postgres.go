@@ -81,7 +81,10 @@ func FormatResult(result query.Result) (string, error) {
 			if column.ValueTypeOID != 0 {
 				column.TypeOID = column.ValueTypeOID
 			}
-			if value.Kind() != query.KindNull {
+			if value.Kind() != query.KindNull && column.ValueTypeOID == query.FormattedValueOID {
+				text, _, _ := query.SplitFormatted(value)
+				texts[index] = string(text)
+			} else if value.Kind() != query.KindNull {
 				text, err := types.FindByOID(column.TypeOID).AppendText(&types.Context{}, nil, value)
 				if texts[index] = string(text); err != nil {
 					return "", err
