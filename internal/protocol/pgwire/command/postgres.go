@@ -98,8 +98,8 @@ func classifyPostgresSQL(statement string) (Command, error) {
 	if verb.IsWord("copy") {
 		return classifyCopy(command)
 	}
-	if verb.IsWord("lock") && isAccessShareLock(statement) { // pg_dump takes it in a read-only transaction.
-		command.IsWrite, details.MayWrite = false, false
+	if verb.IsWord("lock") { // Only ACCESS SHARE, which pg_dump takes, never waits for another transaction.
+		command.IsWrite = !isAccessShareLock(statement)
 	}
 	details.NeedsOwnTransaction = (verb.IsWord("create") || verb.IsWord("drop")) && token.IsWord("database")
 	details.MayChangeSettings = verb.IsWord("do") || verb.IsWord("call")
