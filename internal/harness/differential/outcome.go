@@ -133,9 +133,7 @@ func (s *Statement) collectLines(ctx context.Context, connection *pgconn.PgConn,
 	for reader.NextRow() {
 		values := make([]string, len(reader.Values()))
 		for index, value := range reader.Values() {
-			if string(value) == "\xff\xf8\x00\x00\x00\x00\x00\x00" && reader.FieldDescriptions()[index].DataTypeOID == types.Float8.OID {
-				value[0] = 0x7f // The sign of a NaN depends on the processor.
-			}
+			normalizeBinary(value, reader.FieldDescriptions()[index])
 			if values[index] = fmt.Sprintf("%q", value); value == nil {
 				values[index] = "NULL"
 			}
@@ -176,4 +174,17 @@ func (s *Statement) normalizeRows(rows []string) []string {
 	}
 	slices.Sort(rows)
 	return rows
+}
+
+// normalizeBinary clears the bits that carry no value: the sign of a NaN, which depends on the processor, and the flag of
+// an array for NULL, which PostgreSQL keeps in a slice without one.
+func normalizeBinary(value []byte, field pgconn.FieldDescription) {
+	const nullFlagIndex = 7
+	switch valueType := types.FindByOID(field.DataTypeOID); {
+	case field.Format == 0 || len(value) <= nullFlagIndex:
+	case valueType == types.Float8 && string(value[:2]) == "\xff\xf8":
+		value[0] = 0x7f
+	case valueType.Element != nil:
+		value[nullFlagIndex] = 0
+	}
 }
