@@ -34,7 +34,7 @@ func NewAggregation(dispatcher string) *Aggregation {
 // selectArguments returns the arguments of the aggregate among those of the dispatcher, or nil for a row to skip.
 func (g *Aggregation) selectArguments(c *Call, arguments []Value) (_ []Value, err error) {
 	if g.function == nil {
-		f, err := findCallee(arguments[0])
+		f, err := findCallee(arguments[0].Integer())
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +52,9 @@ func (g *Aggregation) selectArguments(c *Call, arguments []Value) (_ []Value, er
 	if arguments = arguments[1 : len(arguments)-len(g.argumentTypes)]; g.function.IsStrict && isNull(arguments[0]) {
 		return nil, nil
 	}
-	c.Types = append(c.Types[:0], g.argumentTypes...)
+	if g.argumentTypes != nil {
+		c.Types = append(c.Types[:0], g.argumentTypes...)
+	}
 	return arguments, nil
 }
 

@@ -184,7 +184,7 @@ func findDimension(value, number Value) (_ types.Dimension, exists bool) {
 // newQuantifier returns ANY, which an element decides if the operator gives true, or ALL, where false decides.
 func newQuantifier(decisiveResult bool) Scalar {
 	return func(c *Call, a []Value) (Value, error) {
-		operator, err := findCallee(a[2])
+		operator, err := findCallee(a[2].Integer())
 		if err != nil || isNull(a[1]) {
 			return Value{}, err
 		}

@@ -2,8 +2,10 @@ package builtin
 
 import (
 	"slices"
+	"strings"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/postgres/template"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -27,12 +29,32 @@ type Call struct {
 	buffer []byte
 	// uuidCount counts the calls of uuidv7 since StartStatement.
 	uuidCount uint64
-	// lastZone is the result of the latest call of loadZone.
-	lastZone zoneArgument
+	// These arguments are usually the same in every row.
+	lastZone           lastArgument[offsetRule]
+	lastTimeTemplate   lastArgument[template.TimeTemplate]
+	lastNumberTemplate lastArgument[*template.NumberTemplate]
+}
+
+// lastArgument caches the parsed form of one text.
+type lastArgument[T any] struct {
+	text   string
+	parsed T
+	isSet  bool
+}
+
+func (l *lastArgument[T]) load(text string, parse func(string) (T, error)) (_ T, err error) {
+	if !l.isSet || l.text != text {
+		l.text = strings.Clone(text[:min(len(text), maxRetainedBufferBytes+1)]) // Every parser refuses a longer text.
+		l.parsed, err = parse(l.text)
+		l.isSet = err == nil
+	}
+	return l.parsed, err
 }
 
 // StartStatement sets the environment, and clears what an earlier statement left.
-func (c *Call) StartStatement(environment *Environment) { c.Environment, c.uuidCount = environment, 0 }
+func (c *Call) StartStatement(environment *Environment) {
+	c.Environment, c.uuidCount, c.lastZone.isSet = environment, 0, false
+}
 
 // maxRetainedBufferBytes bounds the memory that a Call keeps between statements.
 const maxRetainedBufferBytes = 64 << 10
@@ -63,11 +85,11 @@ func newBytes(kind query.Kind, content []byte) Value {
 func isNull(value Value) bool { return value.Kind() == query.KindNull }
 
 // findCallee returns the function that a dispatcher's first argument names.
-func findCallee(oid Value) (*Function, error) {
-	if f := FindFunction(types.OID(oid.Integer())); f != nil {
+func findCallee(oid int64) (*Function, error) {
+	if f := FindFunction(types.OID(oid)); f != nil {
 		return f, nil
 	}
-	return nil, query.NewSQLError(sqlstate.UndefinedFunction, "function with OID %d does not exist", oid.Integer())
+	return nil, query.NewSQLError(sqlstate.UndefinedFunction, "function with OID %d does not exist", oid)
 }
 
 // loadTypes sets c.Types from the second half of arguments, and returns the first.
@@ -86,7 +108,7 @@ func (c *Call) loadTypes(arguments []Value) ([]Value, error) {
 
 // DispatchScalar implements ScalarDispatcher and VolatileDispatcher.
 func (c *Call) DispatchScalar(arguments []Value) (Value, error) {
-	f, err := findCallee(arguments[0])
+	f, err := findCallee(arguments[0].Integer())
 	if err != nil {
 		return Value{}, err
 	}
@@ -95,23 +117,30 @@ func (c *Call) DispatchScalar(arguments []Value) (Value, error) {
 			return Value{}, err
 		}
 	}
-	return f.Evaluate(c, arguments)
+	return f.selectScalar(arguments)(c, arguments)
 }
 
 // Evaluate calls a scalar function. c.Types must be set if f NeedsTypes.
 func (f *Function) Evaluate(c *Call, arguments []Value) (Value, error) {
+	return f.selectScalar(arguments)(c, arguments)
+}
+
+// selectScalar returns the function to call, so that its result is not copied through one more frame.
+func (f *Function) selectScalar(arguments []Value) Scalar {
 	if f.Scalar == nil {
-		return Value{}, f.NewUnsupportedError()
+		return func(*Call, []Value) (Value, error) { return Value{}, f.NewUnsupportedError() }
 	}
 	if f.IsStrict {
 		for index := range arguments {
 			if arguments[index].Kind() == query.KindNull {
-				return Value{}, nil
+				return returnNull
 			}
 		}
 	}
-	return f.Scalar(c, arguments)
+	return f.Scalar
 }
+
+func returnNull(*Call, []Value) (Value, error) { return Value{}, nil }
 
 // OpenPackedRows implements RowsModule. packed must not change while the result is in use.
 func OpenPackedRows(packed []byte) RowSource {
@@ -131,7 +160,7 @@ func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
 	if len(arguments) == 0 {
 		return OpenPackedRows(nil), nil
 	}
-	f, err := findCallee(arguments[0])
+	f, err := findCallee(arguments[0].Integer())
 	if err != nil {
 		return nil, err
 	}

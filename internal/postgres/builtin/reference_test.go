@@ -53,7 +53,7 @@ func (r *reference) startCase(t *testing.T, id uint32) {
 		zoneName, []string{"postgres", "iso_8601", "sql_standard", "postgres_verbose"}[settings.IntervalStyle], []string{"MDY", "DMY", "YMD"}[settings.DateOrder])).ReadAll()
 	require.NoError(t, err)
 	seconds, _ := strconv.ParseInt(string(results[3].Rows[0][0]), 10, 64)
-	r.call.Context = types.Context{Settings: settings, TransactionTime: types.ConvertUnixMicroseconds(seconds * 1e6)}
+	r.call.StartStatement(&Environment{Context: types.Context{Settings: settings, TransactionTime: types.ConvertUnixMicroseconds(seconds * 1e6)}})
 }
 
 func formatFailure(err error) string {

@@ -22,7 +22,11 @@ func (t *table) addTemplates() {
 	}
 	for _, f := range t.matchFunctions("to_date to_timestamp(text,text)") {
 		f.Scalar = func(c *Call, a []Value) (Value, error) {
-			parsed, err := template.ParseTime(aliasText(a[0]), aliasText(a[1]))
+			format, err := c.lastTimeTemplate.load(aliasText(a[1]), template.ParseTimeTemplate)
+			if err != nil {
+				return Value{}, err
+			}
+			parsed, err := format.ParseTime(aliasText(a[0]))
 			switch {
 			case err != nil:
 				return Value{}, err
@@ -45,23 +49,24 @@ func (c *Call) returnFormatted(text []byte, err error) (Value, error) {
 }
 
 func formatTime(c *Call, value Value, valueType *types.Type, pattern string) (Value, error) {
+	format, err := c.lastTimeTemplate.load(pattern, template.ParseTimeTemplate)
 	switch {
-	case pattern == "":
+	case err != nil || pattern == "":
 	case valueType == types.Interval && types.GetInterval(value).IsFinite():
-		return c.returnFormatted(template.AppendInterval(c.getBuffer(), pattern, types.GetInterval(value)))
+		return c.returnFormatted(format.AppendInterval(c.getBuffer(), types.GetInterval(value)))
 	case valueType != types.Interval && datetime.IsFiniteTimestamp(value.Integer()):
 		var local template.LocalTime
 		if valueType == types.Timestamptz {
 			local.Abbreviation, local.Offset = c.TimeZone.Describe(value.Integer())
 		}
 		local.Date, local.Time = datetime.SplitTimestamp(value.Integer() + int64(local.Offset)*datetime.Second)
-		return c.returnFormatted(template.AppendTime(c.getBuffer(), pattern, local))
+		return c.returnFormatted(format.AppendTime(c.getBuffer(), local))
 	}
-	return Value{}, nil
+	return Value{}, err
 }
 
 func formatNumber(c *Call, value Value, valueType *types.Type, pattern string) (Value, error) {
-	parsed, err := template.ParseNumberTemplate(pattern)
+	parsed, err := c.lastNumberTemplate.load(pattern, template.ParseNumberTemplate)
 	if err != nil || pattern == "" {
 		return c.returnFormatted(nil, err)
 	}

@@ -17,28 +17,14 @@ type offsetRule interface {
 	FindLocalOffset(date, time int64) int
 }
 
-// zoneArgument is a zone that a function was given by name. The meaning of an abbreviation depends on sessionZone.
-type zoneArgument struct {
-	name        string
-	sessionZone *datetime.Zone
-	rule        offsetRule
-}
-
-// loadZone accepts the name or abbreviation of a zone.
+// loadZone accepts the name of a zone, or an abbreviation, whose meaning depends on the zone of the session.
 func (c *Call) loadZone(name Value) (offsetRule, error) {
-	if last := &c.lastZone; last.rule != nil && last.name == aliasText(name) && last.sessionZone == c.TimeZone {
-		return last.rule, nil
-	}
-	loaded := zoneArgument{name: string(name.Bytes()), sessionZone: c.TimeZone}
-	if abbreviation, found := c.TimeZone.FindAbbreviation(strings.ToLower(loaded.name)); found {
-		loaded.rule = abbreviation
-	} else if zone, err := datetime.LoadZone(loaded.name); err == nil {
-		loaded.rule = zone
-	} else {
-		return nil, err
-	}
-	c.lastZone = loaded
-	return loaded.rule, nil
+	return c.lastZone.load(aliasText(name), func(name string) (offsetRule, error) {
+		if abbreviation, found := c.TimeZone.FindAbbreviation(strings.ToLower(name)); found {
+			return abbreviation, nil
+		}
+		return datetime.LoadZone(name)
+	})
 }
 
 // loadRulesZone is loadZone for calendar arithmetic, where an abbreviation with several meanings stands for its zone.

@@ -1,9 +1,8 @@
 package numeric
 
 import (
-	"math"
+	"cmp"
 	"math/big"
-	"math/bits"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -37,9 +36,9 @@ func (n Number) raiseScale(scale int) Number {
 	if shift == 0 {
 		return n
 	}
-	if n.large == nil && shift <= maxSmallDigitCount {
-		if product, hasOverflowed := MultiplyChecked(n.small, powersOfTen[shift]); !hasOverflowed {
-			return New(product, scale)
+	if n.large == nil && shift <= maxWideDigitCount {
+		if product, hasOverflowed := n.magnitude.multiply(powersOfTen[shift]); !hasOverflowed {
+			return newWide(product, n.isNegative, scale)
 		}
 	}
 	power := computePowerOfTen(shift)
@@ -55,15 +54,18 @@ func (n Number) Round(scale int, rounding Rounding) Number {
 		return n
 	case shift <= 0:
 		return n.raiseScale(scale)
-	case n.large != nil || shift > maxSmallDigitCount || scale < 0:
+	case n.large != nil || shift > maxNarrowDigitCount || scale < 0:
 		return NewLarge(divideLarge(n.getCoefficient(), computePowerOfTen(shift), rounding), scale)
 	}
-	divisor := powersOfTen[shift]
-	quotient, remainder := n.small/divisor, n.small%divisor
-	if remainder != 0 && rounding.increasesMagnitude(n.Sign(), int((2*max(remainder, -remainder)-divisor)>>63)) {
-		quotient += int64(n.Sign())
+	return newWide(divideWide(n.magnitude, powersOfTen[shift].low, n.Sign(), rounding), n.isNegative, scale)
+}
+
+func divideWide(dividend wide, divisor uint64, sign int, rounding Rounding) wide {
+	quotient, remainder := dividend.divide(divisor)
+	if remainder != 0 && rounding.increasesMagnitude(sign, cmp.Compare(remainder, divisor-remainder)) {
+		quotient, _ = quotient.add(wide{low: 1}) // The divisor exceeds 1, so there is room.
 	}
-	return New(quotient, scale)
+	return quotient
 }
 
 func divideLarge(dividend, divisor *big.Int, rounding Rounding) *big.Int {
@@ -81,16 +83,25 @@ func (n Number) Add(other Number) Number {
 		if n.IsNaN() || other.IsNaN() || n.class == -other.class {
 			return NaN
 		}
-		return newInfinity(Number{class: n.class + other.class}.Sign())
+		return newInfinity(cmp.Compare(n.class+other.class, classFinite))
 	}
 	if n.scale < other.scale {
 		n = n.raiseScale(other.Scale())
 	} else if n.scale > other.scale {
 		other = other.raiseScale(n.Scale())
 	}
-	if n.large == nil && other.large == nil {
-		if sum, hasOverflowed := AddChecked(n.small, other.small); !hasOverflowed {
-			return New(sum, n.Scale())
+	switch {
+	case n.large != nil || other.large != nil:
+	case n.isNegative != other.isNegative:
+		if n.magnitude.compare(other.magnitude) < 0 {
+			n, other = other, n
+		}
+		n.magnitude = n.magnitude.subtract(other.magnitude)
+		return n
+	default:
+		if sum, hasOverflowed := n.magnitude.add(other.magnitude); !hasOverflowed {
+			n.magnitude = sum
+			return n
 		}
 	}
 	return NewLarge(new(big.Int).Add(n.getCoefficient(), other.getCoefficient()), n.Scale())
@@ -109,8 +120,8 @@ func (n Number) Multiply(other Number) Number {
 	}
 	scale := n.Scale() + other.Scale()
 	if n.large == nil && other.large == nil && scale <= maxScale {
-		if product, hasOverflowed := MultiplyChecked(n.small, other.small); !hasOverflowed {
-			return New(product, scale)
+		if product, hasOverflowed := n.magnitude.multiply(other.magnitude); !hasOverflowed {
+			return newWide(product, n.isNegative != other.isNegative, scale)
 		}
 	}
 	return NewLarge(new(big.Int).Mul(n.getCoefficient(), other.getCoefficient()), scale).Round(scale, RoundNearest)
@@ -123,8 +134,8 @@ func (n Number) getLeadingGroups(groupCount int) (weight int, leading int64) {
 		return 0, 0
 	}
 	weight = (n.GetExponent() - 1) >> 2
-	shifted := Number{small: n.small, large: n.large, scale: n.scale + 4*int32(weight+1-groupCount)}.Abs()
-	return weight, shifted.Round(0, RoundTowardZero).small
+	n.scale += 4 * int32(weight+1-groupCount)
+	return weight, int64(n.Round(0, RoundTowardZero).magnitude.low)
 }
 
 // chooseScale returns the scale that gives enough significant digits to a result near 10^exponent.
@@ -162,18 +173,11 @@ func (n Number) DivideWithScale(divisor Number, scale int, rounding Rounding) (N
 		return Number{}, nil
 	}
 	shift := scale + divisor.Scale() - n.Scale()
-	if n.large == nil && divisor.large == nil && shift >= 0 && shift <= maxSmallDigitCount {
-		sign, magnitude := n.Sign()*divisor.Sign(), uint64(max(divisor.small, -divisor.small))
-		if high, low := bits.Mul64(uint64(max(n.small, -n.small)), uint64(powersOfTen[shift])); high < magnitude {
-			if quotient, remainder := bits.Div64(high, low, magnitude); quotient < math.MaxInt64 {
-				if remainder != 0 && rounding.increasesMagnitude(sign, int(int64(remainder-(magnitude-remainder))>>63)) {
-					quotient++
-				}
-				return New(int64(sign)*int64(quotient), scale), nil
-			}
-		}
-	}
 	n, divisor = n.raiseScale(n.Scale()+max(shift, 0)), divisor.raiseScale(divisor.Scale()+max(-shift, 0))
+	if n.large == nil && divisor.large == nil && divisor.magnitude.high == 0 {
+		sign := n.Sign() * divisor.Sign()
+		return newWide(divideWide(n.magnitude, divisor.magnitude.low, sign, rounding), sign < 0, scale), nil
+	}
 	return NewLarge(divideLarge(n.getCoefficient(), divisor.getCoefficient(), rounding), scale), nil
 }
 

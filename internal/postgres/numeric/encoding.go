@@ -33,7 +33,7 @@ func (n Number) AppendEncoded(output []byte) []byte {
 	if sign == 0 {
 		return appendRepeated(append(output, headerZero), ' ', n.Scale())
 	}
-	var buffer [24]byte
+	var buffer [40]byte
 	digits := n.appendDigits(buffer[:0])
 	exponent := len(digits) - n.Scale()
 	for digits[len(digits)-1] == '0' {
@@ -99,17 +99,17 @@ func Decode(encoded []byte) Number {
 	}
 	scale += max(len(digits)-exponent, 0)
 	zeroCount := exponent + scale - len(digits)
-	if exponent+scale > maxSmallDigitCount {
+	if exponent+scale > maxWideDigitCount {
 		return decodeLarge(digits, isNegative, zeroCount, scale)
 	}
-	var coefficient int64
-	for _, digit := range digits {
-		coefficient = 10*coefficient + int64(digit-'0')
-	}
+	magnitude := parseWide(digits)
 	if isNegative {
-		coefficient -= powersOfTen[len(digits)] - 1
+		magnitude = powersOfTen[len(digits)].subtract(magnitude).subtract(wide{low: 1})
 	}
-	return Number{small: coefficient * powersOfTen[zeroCount], scale: int32(scale)}
+	if zeroCount > 0 {
+		magnitude, _ = magnitude.multiply(powersOfTen[zeroCount])
+	}
+	return newWide(magnitude, isNegative, scale)
 }
 
 func decodeLarge(digits []byte, isNegative bool, zeroCount, scale int) Number {
@@ -128,14 +128,10 @@ func decodeLarge(digits []byte, isNegative bool, zeroCount, scale int) Number {
 
 // parseDigits splits long input, for which big.Int.SetString is quadratic.
 func parseDigits(digits []byte) *big.Int {
-	if len(digits) <= maxSmallDigitCount {
-		var number int64
-		for _, digit := range digits {
-			number = 10*number + int64(digit-'0')
-		}
-		return big.NewInt(number)
+	if len(digits) <= maxWideDigitCount {
+		return parseWide(digits).convertToLarge()
 	}
-	lowCount := max(len(digits)/2, maxSmallDigitCount)
+	lowCount := max(len(digits)/2, maxWideDigitCount)
 	high := parseDigits(digits[:len(digits)-lowCount])
 	return high.Add(high.Mul(high, computePowerOfTen(lowCount)), parseDigits(digits[len(digits)-lowCount:]))
 }

@@ -100,14 +100,10 @@ func parseDecimal(text []byte) (Number, error) {
 		return Number{}, NewOverflowError()
 	case len(digits) == 0:
 		return New(0, max(scale, 0)), nil
-	case len(digits) > maxSmallDigitCount || scale < 0:
+	case len(digits) > maxWideDigitCount || scale < 0:
 		return NewLarge(parseDigits(digits), scale), nil
 	}
-	var coefficient int64
-	for _, digit := range digits {
-		coefficient = 10*coefficient + int64(digit-'0')
-	}
-	return New(coefficient, scale), nil
+	return newWide(parseWide(digits), false, scale), nil
 }
 
 // AppendText appends PostgreSQL's text format.
@@ -118,7 +114,7 @@ func (n Number) AppendText(output []byte) []byte {
 	if n.Sign() < 0 {
 		output = append(output, '-')
 	}
-	var buffer [24]byte
+	var buffer [40]byte
 	digits := n.appendDigits(buffer[:0])
 	wholeCount := len(digits) - n.Scale()
 	switch {
@@ -197,8 +193,13 @@ func ParseBinary(input []byte) (Number, error) {
 	case scale > maxScale || sign != signPositive && sign != signNegative:
 		return Number{}, ErrSyntax
 	}
-	n := NewLarge(parseDigits(digits), len(digits)-4*weight-4).Round(scale, RoundTowardZero)
-	if sign == signNegative {
+	var n Number
+	if digitScale := len(digits) - 4*weight - 4; len(digits) <= maxWideDigitCount && digitScale >= 0 {
+		n = newWide(parseWide(digits), false, digitScale)
+	} else {
+		n = NewLarge(parseDigits(digits), digitScale)
+	}
+	if n = n.Round(scale, RoundTowardZero); sign == signNegative {
 		n = n.Negate()
 	}
 	return n, n.CheckRange()

@@ -4,7 +4,6 @@ package numeric
 
 import (
 	"cmp"
-	"math"
 	"math/big"
 	"strconv"
 
@@ -20,7 +19,6 @@ const (
 	maxComputedScale = 1000
 	// minSignificantDigitCount is the precision that such a result has at least.
 	minSignificantDigitCount = 16
-	maxSmallDigitCount       = 18
 )
 
 // class orders the special values around the finite ones.
@@ -33,44 +31,48 @@ const (
 	classNaN
 )
 
-// Number is an immutable decimal: a coefficient divided by 10 to the power of its scale. The zero value is 0.
+// Number is an immutable decimal: a coefficient divided by 10 to the power of its scale. The zero value is 0. It has four
+// words, which is the most that the compiler keeps in registers.
 type Number struct {
-	// The coefficient is large, or else small. Invariant: large is nil if an int64 other than math.MinInt64 can hold it.
-	small int64
-	large *big.Int
+	// The coefficient is large, or else magnitude with a sign. Invariant: large is nil if magnitude can hold it.
+	magnitude wide
+	large     *big.Int
+	attributes
+}
+
+type attributes struct {
 	scale int32 // It is not negative.
 	class class
+	// isNegative belongs to magnitude, and is meaningless if that is 0.
+	isNegative bool
 }
 
 // The special values. NaN equals itself and follows every other value.
 var (
-	NaN              = Number{class: classNaN}
-	Infinity         = Number{class: classInfinity}
-	NegativeInfinity = Number{class: classNegativeInfinity}
+	NaN              = newSpecial(classNaN)
+	Infinity         = newSpecial(classInfinity)
+	NegativeInfinity = newSpecial(classNegativeInfinity)
 )
 
-var powersOfTen = func() (powers [maxSmallDigitCount + 1]int64) {
-	powers[0] = 1
-	for index := 1; index < len(powers); index++ {
-		powers[index] = 10 * powers[index-1]
-	}
-	return powers
-}()
+func newSpecial(c class) Number { return Number{attributes: attributes{class: c}} }
+
+func newInfinity(sign int) Number { return newSpecial(class(sign)) }
 
 // computePowerOfTen returns a new integer.
 func computePowerOfTen(exponent int) *big.Int {
-	if exponent <= maxSmallDigitCount {
-		return big.NewInt(powersOfTen[exponent])
+	if exponent <= maxWideDigitCount {
+		return powersOfTen[exponent].convertToLarge()
 	}
 	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
 }
 
+func newWide(magnitude wide, isNegative bool, scale int) Number {
+	return Number{magnitude: magnitude, attributes: attributes{scale: int32(scale), isNegative: isNegative}}
+}
+
 // New returns coefficient / 10^scale.
 func New(coefficient int64, scale int) Number {
-	if coefficient == math.MinInt64 {
-		return Number{large: big.NewInt(coefficient), scale: int32(scale)}
-	}
-	return Number{small: coefficient, scale: int32(scale)}
+	return newWide(wide{low: uint64((coefficient ^ coefficient>>63) - coefficient>>63)}, coefficient < 0, scale)
 }
 
 // NewLarge is New for any coefficient, which it takes over, and any scale.
@@ -78,13 +80,11 @@ func NewLarge(coefficient *big.Int, scale int) Number {
 	if scale < 0 {
 		coefficient, scale = coefficient.Mul(coefficient, computePowerOfTen(-scale)), 0
 	}
-	if coefficient.IsInt64() {
-		return New(coefficient.Int64(), scale)
+	if coefficient.BitLen() <= 128 {
+		return newWide(convertToWide(coefficient), coefficient.Sign() < 0, scale)
 	}
-	return Number{large: coefficient, scale: int32(scale)}
+	return Number{large: coefficient, attributes: attributes{scale: int32(scale)}}
 }
-
-func newInfinity(sign int) Number { return Number{class: class(sign)} }
 
 // NewOverflowError returns the error of a result beyond the limits of the type.
 func NewOverflowError() error {
@@ -116,8 +116,12 @@ func (n Number) Sign() int {
 		return cmp.Compare(n.class, classFinite)
 	case n.large != nil:
 		return n.large.Sign()
+	case n.magnitude.isZero():
+		return 0
+	case n.isNegative:
+		return -1
 	}
-	return cmp.Compare(n.small, 0)
+	return 1
 }
 
 // getCoefficient returns an integer that the caller must not change.
@@ -125,7 +129,11 @@ func (n Number) getCoefficient() *big.Int {
 	if n.large != nil {
 		return n.large
 	}
-	return big.NewInt(n.small)
+	coefficient := n.magnitude.convertToLarge()
+	if n.isNegative {
+		coefficient.Neg(coefficient)
+	}
+	return coefficient
 }
 
 // appendDigits appends the magnitude of the coefficient.
@@ -133,7 +141,7 @@ func (n Number) appendDigits(output []byte) []byte {
 	if n.large != nil {
 		return append(output, new(big.Int).Abs(n.large).Text(10)...)
 	}
-	return strconv.AppendInt(output, max(n.small, -n.small), 10)
+	return n.magnitude.appendDigits(output)
 }
 
 // GetExponent returns the least e for which the magnitude of n, which must be finite and not 0, is below 10^e.
@@ -141,11 +149,7 @@ func (n Number) GetExponent() int {
 	if n.large != nil {
 		return len(n.appendDigits(nil)) - n.Scale()
 	}
-	digitCount := 1
-	for magnitude := max(n.small, -n.small); digitCount <= maxSmallDigitCount && magnitude >= powersOfTen[digitCount]; {
-		digitCount++
-	}
-	return digitCount - n.Scale()
+	return n.magnitude.countDigits() - n.Scale()
 }
 
 // Negate returns -n.
@@ -154,7 +158,7 @@ func (n Number) Negate() Number {
 	case n.large != nil:
 		n.large = new(big.Int).Neg(n.large)
 	case n.class != classNaN:
-		n.small, n.class = -n.small, -n.class
+		n.isNegative, n.class = !n.isNegative, -n.class
 	}
 	return n
 }
@@ -177,10 +181,12 @@ func (n Number) Compare(other Number) int {
 
 // ConvertToInt64 rounds a finite number half away from zero.
 func (n Number) ConvertToInt64() (_ int64, fits bool) {
-	if n = n.Round(0, RoundNearest); n.large != nil {
-		return n.large.Int64(), n.large.IsInt64()
+	n = n.Round(0, RoundNearest)
+	integer := int64(n.magnitude.low)
+	if n.isNegative {
+		integer = -integer
 	}
-	return n.small, true
+	return integer, n.large == nil && n.magnitude.high == 0 && cmp.Compare(integer, 0) == n.Sign()
 }
 
 // IsInteger reports whether a finite number has no fraction.
@@ -188,8 +194,8 @@ func (n Number) IsInteger() bool { return n.Round(0, RoundTowardZero).Compare(n)
 
 // ConvertToFloat returns the nearest float of bitSize bits, which is infinite or 0 if n is out of its range.
 func (n Number) ConvertToFloat(bitSize int) float64 {
-	if bitSize == 64 && n.IsFinite() && n.large == nil && max(n.small, -n.small) < 1<<53 && n.scale <= maxSmallDigitCount {
-		return float64(n.small) / float64(powersOfTen[n.scale]) // Both are exact, so the quotient is rounded once.
+	if bitSize == 64 && n.IsFinite() && n.large == nil && n.magnitude.compare(wide{low: 1 << 53}) < 0 && n.scale <= maxNarrowDigitCount {
+		return float64(int64(n.Sign())*int64(n.magnitude.low)) / float64(powersOfTen[n.scale].low) // Both are exact, so it is rounded once.
 	}
 	number, _ := strconv.ParseFloat(n.String(), bitSize)
 	return number
@@ -206,7 +212,7 @@ func (n Number) TrimScale() Number {
 	if n.Sign() == 0 {
 		return Number{}
 	}
-	var buffer [24]byte
+	var buffer [40]byte
 	digits, scale := n.appendDigits(buffer[:0]), n.Scale()
 	for end := len(digits) - 1; scale > 0 && digits[end] == '0'; end-- {
 		scale--

@@ -9,10 +9,10 @@ import (
 	"testing"
 )
 
-// generateText favors the sizes at which a coefficient leaves 64 bits, and the exponents that leave the header.
+// generateText favors the sizes at which a coefficient leaves 64 or 128 bits, and the exponents that leave the header.
 func generateText(random *rand.Rand) string {
 	var digits strings.Builder
-	for range []int{1, 2, 5, 17, 18, 19, 20, 45}[random.IntN(8)] {
+	for range []int{1, 2, 5, 17, 18, 19, 20, 37, 38, 39, 40, 45}[random.IntN(12)] {
 		digits.WriteByte("0009991234"[random.IntN(10)])
 	}
 	return fmt.Sprintf("%s%se%d", []string{"", "-"}[random.IntN(2)], digits.String(), []int{0, 0, -1, -2, -9, -19, -30, 3, 21, -400, 400}[random.IntN(11)])

@@ -25,13 +25,10 @@ type NumberTemplate struct {
 
 // ParseNumberTemplate returns a result that aliases template.
 func ParseNumberTemplate(template string) (*NumberTemplate, error) {
-	const maxTemplateBytes = 64 << 10
-	if len(template) > maxTemplateBytes {
-		return nil, query.NewSQLError(sqlstate.ProgramLimitExceeded, "the template exceeds the limit of %d bytes", maxTemplateBytes)
-	}
-	t, reader := &NumberTemplate{firstZero: -1}, itemReader{rest: template, keywords: &numberKeywords}
-	for next := reader.readItem(); next.text != ""; next = reader.readItem() {
-		switch t.items = append(t.items, next); next.keyword {
+	items, err := readItems(itemReader{rest: template, keywords: &numberKeywords})
+	t := &NumberTemplate{items: items, firstZero: -1}
+	for _, next := range items {
+		switch next.keyword {
 		case "0", "9":
 			if t.sign == "PR" {
 				return nil, query.NewSQLError(sqlstate.SyntaxError, `"%s" must be ahead of "PR"`, next.keyword)
@@ -55,7 +52,7 @@ func ParseNumberTemplate(template string) (*NumberTemplate, error) {
 			return nil, newRefusal(next.text, "for a number")
 		}
 	}
-	return t, nil
+	return t, err
 }
 
 func (t *NumberTemplate) addDigit(isZero bool) {
@@ -110,8 +107,8 @@ func (t *NumberTemplate) AppendNumber(output []byte, number string) ([]byte, err
 	if w.endPosition = t.wholeCount + len(fraction); t.hasPoint {
 		w.endPosition++
 	}
-	for _, next := range t.items {
-		w.writeItem(next)
+	for index := range t.items {
+		w.writeItem(&t.items[index])
 	}
 	if end := bytes.IndexByte(w.output[len(output):], 0); end >= 0 { // PostgreSQL stops where the digits end.
 		return w.output[:len(output)+end], nil
@@ -132,7 +129,7 @@ func (w *numberWriter) writeBlank() {
 	}
 }
 
-func (w *numberWriter) writeItem(next item) {
+func (w *numberWriter) writeItem(next *item) {
 	switch keyword := next.keyword; {
 	case keyword == "":
 		w.output = append(w.output, next.text...)
@@ -166,7 +163,10 @@ func (w *numberWriter) writeDigit(isZero bool) {
 			w.writeBlank()
 		}
 	}
-	character := (w.digits + "\x00")[w.index]
+	var character byte
+	if w.index < len(w.digits) {
+		character = w.digits[w.index]
+	}
 	switch w.isInNumber = false; {
 	case w.position < w.blankCount && isLeadingZero, w.position >= w.blankCount && hidesZero && endsAtPoint:
 		w.output, w.isInNumber = append(w.output, '0'), !hidesZero

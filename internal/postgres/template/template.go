@@ -51,6 +51,17 @@ func (r *itemReader) accept(prefixes ...string) string {
 	return ""
 }
 
+func readItems(reader itemReader) (items []item, _ error) {
+	const maxTemplateBytes = 64 << 10
+	if len(reader.rest) > maxTemplateBytes {
+		return nil, query.NewSQLError(sqlstate.ProgramLimitExceeded, "the template exceeds the limit of %d bytes", maxTemplateBytes)
+	}
+	for next := reader.readItem(); next.text != ""; next = reader.readItem() {
+		items = append(items, next)
+	}
+	return items, nil
+}
+
 // readItem returns an item without text at the end.
 func (r *itemReader) readItem() (next item) {
 	for r.accept(`"`) != "" {

@@ -10,8 +10,12 @@ import (
 var timeKeywords = indexKeywords("A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD ID IW IYYY IYY IY I J " +
 	"MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y")
 
-func newTimeReader(template string) itemReader {
-	return itemReader{rest: template, keywords: &timeKeywords, hasAffixes: true}
+// TimeTemplate is a template for dates, times and intervals.
+type TimeTemplate []item
+
+// ParseTimeTemplate returns a result that aliases template.
+func ParseTimeTemplate(template string) (TimeTemplate, error) {
+	return readItems(itemReader{rest: template, keywords: &timeKeywords, hasAffixes: true})
 }
 
 // LocalTime is a date and time with its zone, whose abbreviation is empty for a timestamp without time zone.
@@ -29,21 +33,21 @@ type timeFields struct {
 }
 
 // AppendTime implements to_char for a timestamp.
-func AppendTime(output []byte, template string, local LocalTime) ([]byte, error) {
+func (t TimeTemplate) AppendTime(output []byte, local LocalTime) ([]byte, error) {
 	year, month, day := datetime.SplitDate(local.Date)
 	f := timeFields{LocalTime: local, year: int64(year), month: int64(month), day: int64(day)}
-	return f.appendAll(output, template)
+	return f.appendAll(output, t)
 }
 
 // AppendInterval implements to_char for a finite interval.
-func AppendInterval(output []byte, template string, interval datetime.Interval) ([]byte, error) {
+func (t TimeTemplate) AppendInterval(output []byte, interval datetime.Interval) ([]byte, error) {
 	f := timeFields{LocalTime: LocalTime{Time: interval.Microseconds}, year: interval.Months / 12, month: interval.Months % 12, day: interval.Days, isInterval: true}
-	return f.appendAll(output, template)
+	return f.appendAll(output, t)
 }
 
-func (f *timeFields) appendAll(output []byte, template string) ([]byte, error) {
-	reader := newTimeReader(template)
-	for next := reader.readItem(); next.text != ""; next = reader.readItem() {
+func (f *timeFields) appendAll(output []byte, items []item) ([]byte, error) {
+	for index := range items {
+		next := &items[index]
 		if next.keyword == "" {
 			output = append(output, next.text...)
 			continue
@@ -159,7 +163,7 @@ func (f *timeFields) getCalendarNumber(keyword string) (number int64, width int)
 	return 0, -1
 }
 
-func (f *timeFields) appendName(output []byte, next item) []byte {
+func (f *timeFields) appendName(output []byte, next *item) []byte {
 	name, width, magnitude := "", 0, max(f.Offset, -f.Offset)
 	switch next.keyword {
 	case "AM", "PM", "A.M.", "P.M.":

@@ -45,18 +45,20 @@ func newFormatError(format string, arguments ...any) error {
 }
 
 // ParseTime implements to_timestamp and to_date.
-func ParseTime(input, template string) (ParsedTime, error) {
-	p, reader := timeParser{input: input}, newTimeReader(template)
-	next := reader.readItem()
-	for isFirst := true; next.text != ""; isFirst = false {
-		current := next
-		if next = reader.readItem(); current.keyword != "" && numberWidths[current.keyword] == 0 && getNames(current.keyword) == nil {
+func (t TimeTemplate) ParseTime(input string) (ParsedTime, error) {
+	p := timeParser{input: input}
+	for index, current := range t {
+		var next item
+		if index+1 < len(t) {
+			next = t[index+1]
+		}
+		if current.keyword != "" && numberWidths[current.keyword] == 0 && getNames(current.keyword) == nil {
 			return ParsedTime{}, newRefusal(current.text, "for input")
 		}
 		if p.input == "" {
 			continue
 		}
-		if current.keyword != "" || isFirst {
+		if current.keyword != "" || index == 0 {
 			p.skipSpaces()
 		}
 		if current.keyword == "" {

@@ -3,8 +3,8 @@ package sqlite
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 
+	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -29,6 +29,8 @@ type postgresState struct {
 	arguments []query.Value
 	packed    []byte
 	failure   *query.Error
+	// isFailurePending is set until failure has been returned.
+	isFailurePending bool
 	// SQLite's memory holds the indexes of these.
 	aggregations handleTable[builtin.Aggregation]
 	cursors      handleTable[rowCursor]
@@ -65,6 +67,7 @@ func (c *Conn) SetEnvironment(environment *builtin.Environment) {
 	if environment == nil {
 		environment = defaultEnvironment
 	}
+	c.functions.postgres.isFailurePending = false
 	c.functions.postgres.call.StartStatement(environment)
 }
 
@@ -87,30 +90,65 @@ func (c *Conn) registerPostgresFunctions() (code int32) {
 	return max(code, c.registerRowModules())
 }
 
-// readArguments reads the common kinds of values directly from their sqlite3_value, which saves up to three calls for each.
+// The layout of a sqlite3_value. Using it directly saves up to three calls for an argument, and an allocation for a result.
+const (
+	valueTextOffset, valueLengthOffset, valueFlagsOffset, valueEncodingOffset = 8, 12, 16, 18
+	valueCapacityOffset, valueBufferOffset, valueBytes                        = 24, 32, 40
+
+	valueNull, valueText, valueInteger, valueBlob, valueKindMask = 0x1, 0x2, 0x4, 0x10, 0x3f
+	valueIsTerminated                                            = 0x200
+)
+
 func (c *Conn) readArguments(count, addresses int32) []query.Value {
-	const textOffset, lengthOffset, flagsOffset, valueBytes = 8, 12, 16, 18
-	const flagNull, flagText, flagInteger, flagReal, kindMask = 0x1, 0x2, 0x4, 0x8, 0x3f
-	arguments := c.functions.postgres.arguments[:0]
-	for index := range count {
-		address := c.getArgument(addresses, index)
+	state := &c.functions.postgres
+	if int(count) > len(state.arguments) {
+		state.arguments = make([]query.Value, count)
+	}
+	arguments := state.arguments[:count]
+	for index := range arguments {
+		address := c.getArgument(addresses, int32(index))
 		fields := (*[valueBytes]byte)(c.memory.bytes[address:])
-		switch fields[flagsOffset] & kindMask {
-		case flagInteger:
-			arguments = append(arguments, query.NewInteger(int64(binary.LittleEndian.Uint64(fields[:]))))
-		case flagText:
-			arguments = append(arguments, query.NewTextBytes(c.memory.slice(
-				int32(binary.LittleEndian.Uint32(fields[textOffset:])), int32(binary.LittleEndian.Uint32(fields[lengthOffset:])))))
-		case flagReal:
-			arguments = append(arguments, query.NewReal(math.Float64frombits(binary.LittleEndian.Uint64(fields[:]))))
-		case flagNull:
-			arguments = append(arguments, query.Value{})
+		switch fields[valueFlagsOffset] & valueKindMask {
+		case valueInteger:
+			arguments[index].SetInteger(int64(binary.LittleEndian.Uint64(fields[:])))
+		case valueText:
+			arguments[index].SetTextBytes(c.memory.slice(
+				int32(binary.LittleEndian.Uint32(fields[valueTextOffset:])), int32(binary.LittleEndian.Uint32(fields[valueLengthOffset:]))))
 		default:
-			arguments = append(arguments, c.readValue(address))
+			arguments[index] = c.readValue(address)
 		}
 	}
-	c.functions.postgres.arguments = arguments
 	return arguments
+}
+
+// setBytesResult returns a text or blob in the buffer that the result's register has kept from the previous row.
+func (c *Conn) setBytesResult(context int32, content []byte, kindFlags uint16) {
+	const encodingUTF8, destructorTransient, maxReusedBytes = 1, -1, 4 << 10
+	fields := (*[valueBytes]byte)(c.memory.bytes[c.memory.readInt32(context):])
+	length, capacity := int32(len(content)), int32(binary.LittleEndian.Uint32(fields[valueCapacityOffset:]))
+	if length < capacity && binary.LittleEndian.Uint16(fields[valueFlagsOffset:])&^valueIsTerminated == valueNull {
+		address := binary.LittleEndian.Uint32(fields[valueBufferOffset:])
+		buffer := c.memory.slice(int32(address), length+1)
+		buffer[copy(buffer, content)] = 0
+		binary.LittleEndian.PutUint32(fields[valueTextOffset:], address)
+		binary.LittleEndian.PutUint32(fields[valueLengthOffset:], uint32(length))
+		binary.LittleEndian.PutUint16(fields[valueFlagsOffset:], kindFlags)
+		fields[valueEncodingOffset] = encodingUTF8
+		return
+	}
+	address := c.copyString(codec.AliasString(content))
+	switch {
+	case length > maxReusedBytes && kindFlags == valueBlob:
+		c.module.Xsqlite3_result_blob_go(context, address, int64(length))
+	case length > maxReusedBytes:
+		c.module.Xsqlite3_result_text_go(context, address, int64(length))
+	case kindFlags == valueBlob:
+		c.module.Xsqlite3_result_blob64(context, address, int64(length), destructorTransient)
+		c.module.Xsqlite3_free(address)
+	default:
+		c.module.Xsqlite3_result_text64(context, address, int64(length), destructorTransient, encodingUTF8)
+		c.module.Xsqlite3_free(address)
+	}
 }
 
 func (c *Conn) callPostgresScalar(context, userData, argumentCount, addresses int32) {
@@ -118,7 +156,7 @@ func (c *Conn) callPostgresScalar(context, userData, argumentCount, addresses in
 	state, arguments := &c.functions.postgres, c.readArguments(argumentCount, addresses)
 	if userData == packUserData {
 		packed := types.AppendRow(state.packed[:0], arguments)
-		if c.setResult(context, query.NewBlob(packed), nil); cap(packed) <= maxRetainedBytes {
+		if c.setBytesResult(context, packed, valueBlob); cap(packed) <= maxRetainedBytes {
 			state.packed = packed
 		}
 		return
@@ -133,17 +171,24 @@ func (c *Conn) setPostgresResult(context int32, result query.Value, err error) {
 		c.module.Xsqlite3_result_error_code(context, c.recordPostgresError(err))
 	case result.Kind() == query.KindInteger:
 		c.module.Xsqlite3_result_int64(context, result.Integer())
-	default:
-		c.setResult(context, result, nil)
+	case result.Kind() == query.KindReal:
+		c.module.Xsqlite3_result_double(context, result.Real())
+	case result.Kind() == query.KindText:
+		c.setBytesResult(context, result.Bytes(), valueText|valueIsTerminated)
+	case result.Kind() == query.KindBlob:
+		c.setBytesResult(context, result.Bytes(), valueBlob)
 	}
 }
 
 // recordPostgresError returns the result code for which checkCode returns err. Any error but a *query.Error is a
 // local failure.
 func (c *Conn) recordPostgresError(err error) int32 {
-	var isStatementError bool
-	if c.functions.postgres.failure, isStatementError = errors.AsType[*query.Error](err); !isStatementError {
+	state := &c.functions.postgres
+	switch failure, isStatementError := errors.AsType[*query.Error](err); {
+	case !isStatementError:
 		c.failure = err
+	case !state.isFailurePending: // SQLite finalizes the open aggregates of a failed statement, which can fail too.
+		state.failure, state.isFailurePending = failure, true
 	}
 	return codePostgresFunction
 }
@@ -153,6 +198,7 @@ func (c *Conn) findPostgresError(code int32) *query.Error {
 	if code != codePostgresFunction {
 		return nil
 	}
+	c.functions.postgres.isFailurePending = false
 	return c.functions.postgres.failure
 }
 
