@@ -47,7 +47,7 @@ func runDamageOnEveryLeader(s *script, _, _, _ *host) {
 		s.connectOnly(s.members[:4]...)
 		s.fillSegments()
 		for offset, member := range s.members[:4] {
-			s.damageSegment(member, 1+offset%2)
+			_ = s.damageSegment(member, 1+offset%2)
 		}
 		s.healNetwork()
 		s.waitUntilReady(s.members[4])
@@ -57,8 +57,8 @@ func runDamageOnEveryLeader(s *script, _, _, _ *host) {
 func runDamageBeyondCheckpoint(s *script, _, b, c *host) {
 	s.expectUnchangedIncarnations(func() {
 		s.fillSegments()
-		s.damageSegment(b, 1)
-		s.damageSegment(c, 2)
+		_ = s.damageSegment(b, 1)
+		_ = s.damageSegment(c, 2)
 		s.restartProcesses() // No checkpoint exists, so each process replays its whole log.
 		s.runFor(3 * time.Second)
 	})
