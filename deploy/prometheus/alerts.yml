@@ -54,6 +54,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The database on {{ $labels.instance }} needed a repair. Check its disk."
+      - alert: QuorateLostPages
+        expr: quorate_lost_pages > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No member can repair a damaged page of {{ $labels.instance }}, so some statements fail."
       - alert: QuorateCorruptLog
         expr: increase(quorate_log_damage_total[1h]) > 0
         labels: {severity: warning}

@@ -48,14 +48,15 @@ type Node struct {
 
 	AdvisoryLocks *advisory.Service
 
-	archives *archiveManager
-	disks    *diskMonitor
-	health   *health.Service
-	fences   *fenceKeeper
-	locks    *lockRecovery
-	logAges  *logAgeGuard
-	reports  *reportExchange
-	versions *versionGate
+	archives  *archiveManager
+	disks     *diskMonitor
+	health    *health.Service
+	fences    *fenceKeeper
+	lostPages *lostPageKeeper
+	locks     *lockRecovery
+	logAges   *logAgeGuard
+	reports   *reportExchange
+	versions  *versionGate
 
 	// bootstrapVeto, if set, says why this process takes no part in creating a cluster.
 	bootstrapVeto string
@@ -78,7 +79,7 @@ func newNode(config Config) *Node {
 	n.reports = &reportExchange{subsystems: s, getStatus: n.GetStatus}
 	n.fences, n.logAges = newFenceKeeper(s), &logAgeGuard{subsystems: s}
 	n.archives = &archiveManager{subsystems: s, disks: n.disks, reports: n.reports, logAges: n.logAges}
-	n.reports.archives = n.archives
+	n.reports.archives, n.lostPages = n.archives, newLostPageKeeper(s, n.archives)
 	n.versions = &versionGate{subsystems: s}
 	return n
 }
@@ -141,6 +142,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	n.replicator = replicator.New(core, n.transport, log)
 	options := statemachine.Options{
 		Tuning: n.config.Tuning, DataDirectory: n.config.DataDirectory, Log: n.identity, Logger: n.config.Logger,
+		CheckPageLoss: n.lostPages.checkPageLoss,
 	}
 	options.Writer.GrowthBudget, options.Writer.GetBatchWindow = &n.disks.growthBudget, n.replicator.GetBatchWindow
 	if len(n.config.Join) > 0 {
@@ -159,7 +161,7 @@ func (n *Node) createRouter() {
 	n.Database = n.router
 	for _, component := range []interface{ registerMethods() }{
 		n.backupService, n.jobAdministration, n.memberAdministration, n.memberRelay, n.userAdministration,
-		n.archives, n.locks, n.reports,
+		n.archives, n.locks, n.lostPages, n.reports,
 	} {
 		component.registerMethods()
 	}
@@ -179,7 +181,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		n.machine.Run, n.AdvisoryLocks.Run, n.memberRelay.run, n.userAdministration.run,
 		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
-		n.fences.run, n.logAges.run, logScrubber{n.subsystems}.run,
+		n.fences.run, n.logAges.run, n.lostPages.run, logScrubber{n.subsystems}.run,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}

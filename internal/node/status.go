@@ -103,6 +103,9 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if damage := n.machine.GetDamage(); damage != nil {
 		explanation += fmt.Sprintf(" Cause: %v.", damage)
 	}
+	if lostCount := len(n.lostPages.listLostPages()); lostCount > 0 {
+		explanation += fmt.Sprintf(" Damaged pages that no reachable member can repair: %d.", lostCount)
+	}
 	if n.router.IsForwardingFailed() && !local.IsLeaderUnreachable && replica.ExplainStall(&local.State) == "" {
 		explanation = "This node cannot forward requests to the leader. Check the network between them. " + explanation
 	}

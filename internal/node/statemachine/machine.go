@@ -63,7 +63,9 @@ type Options struct {
 	Log           Log
 	// DialSource opens a snapshot stream to a peer. It is nil on a standalone node.
 	DialSource func(ctx context.Context, address string) (net.Conn, error)
-	Logger     *slog.Logger
+	// CheckPageLoss is that of pagestore.Options.
+	CheckPageLoss func(page pagestore.PageID) error
+	Logger        *slog.Logger
 }
 
 // Machine is the replicated state machine of one node.
@@ -161,7 +163,7 @@ func openDatabase(options Options) (m *Machine, err error) {
 	m.Store, err = pagestore.Open(getDatabaseDirectory(options), pagestore.Options{
 		SegmentBytes: pagestore.ChooseSegmentBytes(usage.ReserveBytes),
 		CacheBytes:   options.CacheBytes, CheckpointBytesPerSecond: options.CheckpointBytesPerSecond, OnCorrupt: m.reportDamage,
-		CheckpointSpread: options.CheckpointInterval * 3 / 4, GetKernelCacheBytes: memory.EstimateKernelCacheBytes,
+		CheckpointSpread: options.CheckpointInterval * 3 / 4, GetKernelCacheBytes: memory.EstimateKernelCacheBytes, CheckPageLoss: options.CheckPageLoss,
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"errors"
 	"fmt"
 
 	"quorate/internal/storage/pagestore"
@@ -10,9 +11,9 @@ func newUnrepairableError(cause error) error {
 	return fmt.Errorf("a standalone node has no peer to repair from; restore a backup into an empty data directory: %w", cause)
 }
 
-// ReportFailure schedules a repair if err, the local failure of a read, is damage.
+// ReportFailure schedules a repair if err, the local failure of a read, is damage that a peer may repair.
 func (m *Machine) ReportFailure(err error) {
-	if pagestore.IsDamage(err) {
+	if pagestore.IsDamage(err) && !errors.Is(err, pagestore.ErrPageLost) {
 		m.reportDamage(err)
 	}
 }

@@ -85,11 +85,17 @@ func (p *livePages) ReadPage(number uint32, destination []byte) error {
 	return err
 }
 
+// readStoredPage fails only the transaction for a lost page, which the next leader could not read either.
 func (p *livePages) readStoredPage(number uint32, destination []byte) error {
+	space := p.state.LiveSpace()
 	if stagedNumber, isRedirected := p.redirection.FindStagedPage(number); isRedirected {
-		return wrapStoreError(p.writer.ReadPage(p.state.StagingSpace(), stagedNumber, destination))
+		space, number = p.state.StagingSpace(), stagedNumber
 	}
-	return wrapStoreError(p.writer.ReadPage(p.state.LiveSpace(), number, destination))
+	err := p.writer.ReadPage(space, number, destination)
+	if errors.Is(err, pagestore.ErrPageLost) {
+		return err
+	}
+	return wrapStoreError(err)
 }
 
 // WritePage counts as growth the pages that extend the file or leave the freelist.

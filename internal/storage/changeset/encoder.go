@@ -1,6 +1,8 @@
 package changeset
 
 import (
+	"errors"
+
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
@@ -67,16 +69,19 @@ func appendResizes(body []byte, change *pagestore.Change) []byte {
 }
 
 func (e *Encoder) appendPage(change *pagestore.Change, space pagestore.Space, number uint32) error {
+	hasBase := true
 	if number >= change.LowestCounts[space] {
 		clear(e.base[:])
-	} else if err := change.Base.ReadPage(space, number, e.base[:]); err != nil {
+	} else if err := change.Base.ReadPage(space, number, e.base[:]); errors.Is(err, pagestore.ErrPageLost) {
+		hasBase = false // SQLite reuses a free page without reading it.
+	} else if err != nil {
 		return err
 	}
-	if err := change.Result.ReadPage(space, number, e.page[:]); err != nil || e.page == e.base {
+	if err := change.Result.ReadPage(space, number, e.page[:]); err != nil || hasBase && e.page == e.base {
 		return err
 	}
 	encoded := operation{kind: operationPatch, space: space, number: number, hash: xxh3.Hash(e.page[:])}
-	if e.page != [pagestore.PageSize]byte{} { // The image of an erased page is shorter than its patch.
+	if hasBase && e.page != [pagestore.PageSize]byte{} { // The image of an erased page is shorter than its patch.
 		encoded.content = e.patches.Append(e.content[:0], e.base[:], e.page[:], maxPatchBytes)
 	}
 	if encoded.content == nil {

@@ -2,6 +2,7 @@ package pagestore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -167,8 +168,10 @@ func (e *editor) relocatePage(key pageKey, stored entry) error {
 	}
 	block := blockPool.Get().(*[PageSize]byte)
 	defer blockPool.Put(block)
-	err := e.reader.readBlock(e.result, stored, block[:])
+	err := e.store.markPageLoss(key, e.reader.readBlock(e.result, stored, block[:]))
 	switch {
+	case errors.Is(err, ErrPageLost): // Its segment stays.
+		return nil
 	case err != nil:
 		return err
 	case stored.isDelta():

@@ -20,6 +20,8 @@ type fixture struct {
 	pages            pagestoretest.Model
 	index            uint64
 	corruptionErrors []error
+	// pageLoss is the result of Options.CheckPageLoss.
+	pageLoss error
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -32,6 +34,7 @@ func (f *fixture) reopenStore() {
 	f.disk.CloseFiles()
 	options := pagestoretest.MakeOptions(f.disk)
 	options.OnCorrupt = func(err error) { f.corruptionErrors = append(f.corruptionErrors, err) }
+	options.CheckPageLoss = func(pagestore.PageID) error { return f.pageLoss }
 	f.Store = pagestoretest.OpenStore(f.t, options)
 }
 

@@ -147,10 +147,11 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 		case origin == originCache && e.store.cache.peekBlock(key, e.version.sequence, stored.hash, block[:]):
 			page.Record = encoder.records.encodeRecord(block[:])
 		default:
-			if err := reader.readBlock(e.source.table, stored, block[:]); err != nil {
-				return e.store.reportCorruption(fmt.Errorf("export %v: %w", key, err))
+			err := reader.readBlock(e.source.table, stored, block[:])
+			if err != nil && !e.store.copySubstitute(stored, block[:]) {
+				return e.store.reportCorruption(fmt.Errorf("export %v: %w", key, e.store.markPageLoss(key, err)))
 			}
-			if page.Record = reader.record; stored.isDelta() {
+			if page.Record = reader.record; stored.isDelta() || err != nil {
 				page.Record = encoder.records.encodeRecord(block[:])
 			}
 		}

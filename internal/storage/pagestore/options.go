@@ -50,6 +50,9 @@ type Options struct {
 	GetKernelCacheBytes func() int64
 	// OnCorrupt is called when stored data is unreadable or fails verification. It must not block or call the store.
 	OnCorrupt func(err error)
+	// CheckPageLoss, if set, is called first for a damaged page, and may block and call InspectPage. It returns an error
+	// for the page's reader if no repair is possible.
+	CheckPageLoss func(page PageID) error
 	// FileSystem defaults to that of the operating system.
 	FileSystem filesystem.FileSystem
 }

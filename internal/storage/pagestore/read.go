@@ -35,7 +35,7 @@ func (v *Version) ReadPagePrefix(space Space, number uint32, destination []byte,
 	}
 	if err := v.readUncachedPage(key, nil, destination); err != nil {
 		clear(destination)
-		return v.store.reportCorruption(fmt.Errorf("read %v: %w", key, err))
+		return v.store.reportCorruption(fmt.Errorf("read %v: %w", key, v.store.markPageLoss(key, err)))
 	}
 	return nil
 }
@@ -199,7 +199,10 @@ func (s *Store) readStoredPage(source *table, key pageKey, batchReader *blockRea
 		reader = openBlockReader()
 		defer reader.release()
 	}
-	return s.readBlockAndCacheDelta(reader, source, page, destination)
+	if err = s.readBlockAndCacheDelta(reader, source, page, destination); err != nil && s.copySubstitute(page, destination) {
+		return nil
+	}
+	return err
 }
 
 // readBlockAndCacheDelta is blockReader.readBlock for a block that enters the cache. If the block changes

@@ -2,13 +2,14 @@ package pagestore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/time/rate"
 )
 
 // Scrub reads and verifies every stored page and table node once, at bytesPerSecond of uncompressed
-// pages. It stops at the first failure, and reports corruption like any read. It does not use the
+// pages. It stops at the first failure other than a lost page, and reports corruption like any read. It does not use the
 // cache, and takes each group from the checkpoint that is then the last, so it retains no segment.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), GroupSize*PageSize)
@@ -39,8 +40,9 @@ func (s *Store) verifyGroup(t *table, group Group) error {
 	reader := t.openBatchReader(entries, uncachedGapBytes)
 	defer reader.release()
 	for position, stored := range entries {
-		if err := reader.readBlock(t, stored, page); err != nil {
-			return fmt.Errorf("%v: %w", group.getKey(position), err)
+		key := group.getKey(position)
+		if err := s.markPageLoss(key, reader.readBlock(t, stored, page)); err != nil && !errors.Is(err, ErrPageLost) {
+			return fmt.Errorf("%v: %w", key, err)
 		}
 		if stored.isErasedDelta() {
 			s.hasErasedDeltas.Store(true)

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -53,6 +54,8 @@ type Store struct {
 	deltas    deltaCache
 	writer    *Writer
 	pressure  chan struct{}
+	// substitutes maps a Hash to the *[PageSize]byte of a page whose record is unreadable.
+	substitutes sync.Map
 
 	_        cpu.CacheLinePad
 	latest   atomic.Pointer[Version] // The store holds one pin of it.
@@ -168,7 +171,7 @@ func (s *Store) reportCorruption(err error) error {
 	if errors.Is(err, ErrCorrupt) {
 		s.counters.corruptReads.Add(1)
 	}
-	if IsDamage(err) {
+	if IsDamage(err) && !errors.Is(err, ErrPageLost) {
 		s.options.OnCorrupt(err)
 	}
 	return err
