@@ -158,7 +158,8 @@ func (s *Session) Open(ctx context.Context, options service.TransactionOptions) 
 	return err
 }
 
-// Commit commits the transaction if s is open. It then is not, whatever the outcome. End must follow.
+// Commit commits the transaction if s is open. It then is not, whatever the outcome. The client's
+// transaction lasts until End.
 func (s *Session) Commit(ctx context.Context, idempotencyKey string) error {
 	if err := s.CheckUsable(); err != nil || s.transaction == nil {
 		return err

@@ -25,6 +25,8 @@ type copyState struct {
 	// earlierRowCount is the number of rows in the earlier chunks.
 	earlierRowCount int64
 	hasEarlierChunk bool
+	// commitsChunks says that each chunk is a transaction, because quorate.batched applies.
+	commitsChunks bool
 }
 
 // appendParameters appends the chunk, and 0 for the first chunk or else the number of its first row.
@@ -64,17 +66,19 @@ func (c *connection) executeCopyFrom(run *execution) error {
 	if err := c.runQueueInteractively(); err != nil {
 		return err
 	}
+	isWholeTransaction := c.session.IsBetweenTransactions()
 	if err := c.admitStatement(run); err != nil {
 		return err
 	}
 	if err := c.describeCopy(run); err != nil {
 		return err
 	}
+	run.copy.commitsChunks = isWholeTransaction && run.settings.IsBatched && c.session.GetKey() == ""
 	c.output.buffer = run.appendCopyResponse(c.output.buffer, 'G')
 	c.flushOutput()
 	var input []byte
 	chunkBytes := copyChunkBytes
-	if c.session.IsBetweenTransactions() {
+	if isWholeTransaction && !run.copy.commitsChunks {
 		chunkBytes = maxAtomicCopyBytes
 	}
 	for {
@@ -114,7 +118,12 @@ func (c *connection) sendCopyChunks(run *execution, input []byte) (rest []byte, 
 		}
 		state.chunk, rest, searchedBytes = rest[:length], rest[length:], copyChunkBytes
 		outcome, err := c.runForAdapter(run, nil)
-		if err != nil {
+		if err == nil && state.commitsChunks {
+			err = c.session.Commit(c.ctx, "")
+		}
+		if query.GetClass(err) == query.ClassLimit && !state.commitsChunks {
+			return nil, new(*query.ConvertError(err)).WithHint("With SET quorate.batched = on, a COPY outside a transaction commits in parts.")
+		} else if err != nil {
 			return nil, err
 		}
 		state.earlierRowCount, state.hasEarlierChunk = state.earlierRowCount+outcome.RowsAffected, true

@@ -98,7 +98,7 @@ func TestValuesThatNeedTheCatalogHaveBothFormats(t *testing.T) {
 	}
 }
 
-func TestLargeCopyRunsInChunksAndIsAtomic(t *testing.T) {
+func TestLargeCopyRunsInChunksAndIsAtomicUnlessBatched(t *testing.T) {
 	const rowCount = 40000
 	client := connectClient(t, startPostgresDatabase(t, newTestNode(t)))
 	executeSQL(t, client, "CREATE TABLE t (id integer PRIMARY KEY, note text)")
@@ -118,6 +118,14 @@ func TestLargeCopyRunsInChunksAndIsAtomic(t *testing.T) {
 		if (err == nil) != (suffix == "") || tag.RowsAffected() != expected || storedCount != expected {
 			t.Errorf("COPY reported %d rows and stored %d, with the error %v; expected %d", tag.RowsAffected(), storedCount, err, expected)
 		}
+	}
+	executeSQL(t, client, "DELETE FROM t")
+	executeSQL(t, client, "SET quorate.batched = on")
+	_, err := client.PgConn().CopyFrom(t.Context(), strings.NewReader(input.String()+"0,duplicate\n"), "COPY t FROM STDIN (FORMAT csv, HEADER)")
+	var storedCount int64
+	require.NoError(t, client.QueryRow(t.Context(), "SELECT count(*) FROM t").Scan(&storedCount))
+	if err == nil || storedCount < rowCount/2 {
+		t.Errorf("a batched COPY whose last row is a duplicate stored %d rows with the error %v, expected the earlier chunks and an error", storedCount, err)
 	}
 }
 
