@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"quorate/internal/platform/scheduler"
 )
 
 // GroupSize is the largest number of pages in a Group.
@@ -133,6 +135,7 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 	defer blockEncoderPool.Put(encoder)
 	defer blockPool.Put(block)
 	encoder.records.useZstd = e.store.options.UseZstd
+	var work yielder
 	for position, stored := range entries {
 		page, key := StoredPage{Hash: stored.hash}, group.getKey(position)
 		switch origin := origins[position]; {
@@ -155,9 +158,22 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 				page.Record = encoder.records.encodeRecord(block[:])
 			}
 		}
-		visit(page)
+		if visit(page); origins[position] != originNone {
+			work.countPage()
+		}
 	}
 	return nil
+}
+
+// yielder counts the pages that a transfer has compressed or decompressed on one goroutine.
+type yielder int
+
+// countPage lets requests run after every few pages.
+func (y *yielder) countPage() {
+	const pagesPerYield = 16
+	if *y++; *y%pagesPerYield == 0 {
+		scheduler.YieldProcessor()
+	}
 }
 
 // pageOrigin says where an export finds the content of a page.

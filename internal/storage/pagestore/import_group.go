@@ -54,8 +54,10 @@ func (g *IncomingGroup) verifyLocalPages(source *table, candidates []entry) {
 	reader, block := source.openBatchReader(candidates, uncachedGapBytes), blockPool.Get().(*[PageSize]byte)
 	defer reader.release()
 	defer blockPool.Put(block)
+	var work yielder
 	for position, stored := range candidates {
 		if !stored.isEmpty() && reader.readBlock(source, stored, block[:]) == nil {
+			work.countPage()
 			g.localEntries[position] = storedBlock{stored, reader.header.base}
 		}
 	}
@@ -80,10 +82,12 @@ func (g *IncomingGroup) SetPages(pages []StoredPage) error {
 	}
 	block := blockPool.Get().(*[PageSize]byte)
 	defer blockPool.Put(block)
+	var work yielder
 	for position, page := range pages {
 		if len(page.Record) == 0 && (page.Hash == 0 || page.Hash == g.localEntries[position].hash) {
 			continue
 		}
+		work.countPage()
 		if err := decodeRecord(page.Record, page.Hash, block[:]); err != nil {
 			return fmt.Errorf("%w: %v: %w", ErrInvalidTransfer, g.getKey(position), err)
 		}
