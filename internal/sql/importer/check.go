@@ -24,26 +24,42 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 	if err := conn.CheckSchemaSize(); err != nil {
 		return err
 	}
-	err := checkIntegrity(conn)
-	if err != nil {
+	mismatches, err := j.checkInParallel(conn)
+	if err != nil { // One connection has more memory, can repair the file, and reports the same error every time.
+		mismatches, err = j.checkAndRepair(conn)
+	}
+	if err == nil {
+		err = j.reportUnreadableTables(conn)
+	}
+	j.reportTypeMismatches(mismatches)
+	return err
+}
+
+// checkAndRepair returns the results of listTypeMismatches for all tables.
+func (j *importJob) checkAndRepair(conn *sqlite.Conn) (mismatches []string, err error) {
+	if err = checkIntegrity(conn); err != nil {
 		err = j.rebuildComputedIndexes(conn, err)
 	}
 	if j.isBackup && isDamage(conn, err) {
 		err = j.acceptDamagedBackup(conn, err)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := j.reportUnreadableTables(conn); err != nil {
-		return err
+	tables, err := queryNames(conn, storedTablesSQL)
+	for index := 0; index < len(tables) && err == nil; index++ {
+		var lines []string
+		lines, err = listTypeMismatches(conn, tables[index])
+		mismatches = append(mismatches, lines...)
 	}
-	return j.reportTypeMismatches(conn)
+	return mismatches, err
 }
 
 func checkIntegrity(conn *sqlite.Conn) error { return runCheck(conn, "PRAGMA integrity_check(1)") }
 
-// checkBeforeConversion finds damage that a conversion would turn into a valid file with missing rows.
-func checkBeforeConversion(conn *sqlite.Conn) error { return runCheck(conn, "PRAGMA quick_check(1)") }
+// checkStructure finds all damage but that of index entries, including what a conversion would turn into a valid file
+// with missing rows.
+func checkStructure(conn *sqlite.Conn) error { return runCheck(conn, "PRAGMA quick_check(1)") }
 
 func runCheck(conn *sqlite.Conn, sql string) error {
 	if err := conn.Execute("PRAGMA ignore_check_constraints=ON"); err != nil {

@@ -40,24 +40,21 @@ func (c *columnScan) fitsType(value query.Value) (fits bool) {
 	return err == nil && bytes.Equal(types.FormatValue(stored), types.FormatValue(value))
 }
 
-// reportTypeMismatches adds one warning that names the columns whose values do not fit their declared types.
-func (j *importJob) reportTypeMismatches(conn *sqlite.Conn) error {
-	tables, err := queryNames(conn, "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'table' AND name NOT GLOB 'sqlite_*' ORDER BY name")
-	if err != nil {
-		return err
-	}
-	var lines []string
-	for _, table := range tables {
-		columns, err := scanColumns(conn, table)
-		if err != nil {
-			return err
-		}
-		for _, column := range columns {
-			if column.mismatchCount > 0 {
-				lines = append(lines, fmt.Sprintf("%.64q.%.64q %.32q: %d, such as %s", table, column.name, column.typeName, column.mismatchCount, column.example))
-			}
+const storedTablesSQL = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'table' AND name NOT GLOB 'sqlite_*' ORDER BY name"
+
+// listTypeMismatches describes each column of table whose values do not fit its declared type.
+func listTypeMismatches(conn *sqlite.Conn, table string) (lines []string, err error) {
+	columns, err := scanColumns(conn, table)
+	for _, column := range columns {
+		if column.mismatchCount > 0 {
+			lines = append(lines, fmt.Sprintf("%.64q.%.64q %.32q: %d, such as %s", table, column.name, column.typeName, column.mismatchCount, column.example))
 		}
 	}
+	return lines, err
+}
+
+// reportTypeMismatches adds one warning for lines, the results of listTypeMismatches.
+func (j *importJob) reportTypeMismatches(lines []string) {
 	if len(lines) > maxReportedColumns {
 		lines = append(lines[:maxReportedColumns], fmt.Sprintf("and %d more columns", len(lines)-maxReportedColumns))
 	}
@@ -65,7 +62,6 @@ func (j *importJob) reportTypeMismatches(conn *sqlite.Conn) error {
 		j.warnings = append(j.warnings, "these columns hold values that do not fit their declared types. The values are kept, "+
 			"but over the PostgreSQL protocol reading or comparing them can give 42804:\n  "+strings.Join(lines, "\n  "))
 	}
-	return nil
 }
 
 // scanColumns reads the stored columns of table that have a type.

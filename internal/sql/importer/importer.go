@@ -35,7 +35,11 @@ const (
 	encodingUTF8        = 1
 )
 
-const maxWarnings = 20
+const (
+	maxWarnings = 20
+	// The connections that run at once share these limits.
+	maxMemoryBytes, cacheKibibytes = 1 << 30, 64 << 10
+)
 
 // Database is a converted database file.
 type Database struct {
@@ -47,9 +51,9 @@ type Database struct {
 }
 
 // Import reads source and returns the converted database, which the caller must Reset. It calls
-// poll regularly and stops if poll returns an error. Every error is a *query.Error.
+// poll regularly, on several goroutines, and stops if poll returns an error. Every error is a *query.Error.
 func Import(source io.Reader, temporaryDirectory string, poll func() *query.Error) (*Database, error) {
-	job := &importJob{directory: temporaryDirectory, poll: poll, file: sqlite.NewTemporaryFile(temporaryDirectory)}
+	job := &importJob{directory: temporaryDirectory, poll: poll, connectionCount: 1, file: sqlite.NewTemporaryFile(temporaryDirectory)}
 	reader := bufio.NewReader(source)
 	prefix, err := reader.Peek(len(fileMagic))
 	switch {
@@ -81,7 +85,9 @@ type importJob struct {
 	directory  string
 	poll       func() *query.Error
 	file       *sqlite.TemporaryFile
-	isTrusted  bool
+	// connectionCount is the number of jobs that share the memory limits.
+	connectionCount int
+	isTrusted       bool
 	// isBackup says that the checksum of the file shows it to be exactly what a cluster served.
 	isBackup bool
 	warnings []string
@@ -130,7 +136,7 @@ func (j *importJob) useDatabase(file sqlite.File, use func(*sqlite.Conn) error) 
 	journal := sqlite.NewTemporaryFile(j.directory)
 	defer journal.Reset()
 	conn, err := sqlite.Open(sqlite.Config{
-		Host: j, Database: file, Journal: journal, TemporaryDirectory: j.directory, MaxMemoryBytes: 1 << 30,
+		Host: j, Database: file, Journal: journal, TemporaryDirectory: j.directory, MaxMemoryBytes: maxMemoryBytes / j.connectionCount,
 	})
 	if err != nil {
 		return err
@@ -139,7 +145,7 @@ func (j *importJob) useDatabase(file sqlite.File, use func(*sqlite.Conn) error) 
 	conn.Configure(sqlite.SettingForeignKeys, false)
 	j.isTrusted = true
 	err = conn.Execute(fmt.Sprintf("PRAGMA page_size=%d; PRAGMA auto_vacuum=NONE; PRAGMA locking_mode=EXCLUSIVE; "+
-		"PRAGMA synchronous=OFF; PRAGMA cache_size=-65536", pagestore.PageSize))
+		"PRAGMA synchronous=OFF; PRAGMA cache_size=-%d", pagestore.PageSize, cacheKibibytes/j.connectionCount))
 	j.isTrusted = false
 	if err != nil {
 		return err
@@ -199,7 +205,7 @@ func (j *importJob) storePageCount(conn *sqlite.Conn) error {
 }
 
 func (j *importJob) convertFile(file sqlite.File, convert func(*sqlite.Conn) error) error {
-	if err := j.useDatabase(file, checkBeforeConversion); err != nil {
+	if err := j.useDatabase(file, checkStructure); err != nil {
 		return err
 	}
 	return j.useDatabase(file, convert)
