@@ -130,9 +130,10 @@ func (m *Machine) adoptSnapshot() error {
 
 // ServeSnapshot sends pages to the peer at the other end of connection.
 func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error {
+	remote, isTCP := connection.RemoteAddr().(*net.TCPAddr)
 	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
 		AcquireVersion: m.acquireSourceVersion, ForceCheckpoint: m.forceCheckpoint,
-		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
+		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer, Compresses: isTCP && !remote.IP.IsLoopback(),
 	})
 }
 

@@ -214,6 +214,9 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 
 // verifyPages gives group the pages of reply, which alias it, and returns the number of their records.
 func verifyPages(group *pagestore.IncomingGroup, reply *message) (recordCount int64, err error) {
+	if err := decompressPages(reply); err != nil {
+		return 0, err
+	}
 	pages, err := decodePages(reply.payload(), group.Group)
 	if err != nil {
 		return 0, err

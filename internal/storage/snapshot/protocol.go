@@ -35,14 +35,15 @@ var (
 type messageKind byte
 
 const (
-	kindRequest     messageKind = 1 // Receiver: a request.
-	kindRefusal     messageKind = 2 // Source: error text. It can replace any other message.
-	kindKeepalive   messageKind = 3 // Source: a checkpoint is still being written.
-	kindDescription messageKind = 4 // Source: the description of the checkpoint.
-	kindHashes      messageKind = 5 // Receiver: the hashes of its pages in one group.
-	kindPages       messageKind = 6 // Source: the pages of one group.
-	kindRefresh     messageKind = 7 // Receiver: the minimum index of the next offer.
-	kindOffer       messageKind = 8 // Source: the version from which it answers the following groups.
+	kindRequest         messageKind = 1 // Receiver: a request.
+	kindRefusal         messageKind = 2 // Source: error text. It can replace any other message.
+	kindKeepalive       messageKind = 3 // Source: a checkpoint is still being written.
+	kindDescription     messageKind = 4 // Source: the description of the checkpoint.
+	kindHashes          messageKind = 5 // Receiver: the hashes of its pages in one group.
+	kindPages           messageKind = 6 // Source: the pages of one group.
+	kindRefresh         messageKind = 7 // Receiver: the minimum index of the next offer.
+	kindOffer           messageKind = 8 // Source: the version from which it answers the following groups.
+	kindCompressedPages messageKind = 9 // Source: the payload of kindPages as a Zstandard frame.
 )
 
 // stripe selects one of every count groups that hold pageCounts pages.

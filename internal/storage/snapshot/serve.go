@@ -32,6 +32,8 @@ type ServeOptions struct {
 	ForceCheckpoint func(ctx context.Context, minimumIndex uint64) error
 	// BytesPerSecond limits the rate at which a receiver takes pages from all its sources together.
 	BytesPerSecond int64
+	// Compresses spends processor time to send fewer bytes, which pays unless both ends are on one host.
+	Compresses bool
 	// Pacer supplies the latency that clients had before the transfer.
 	Pacer       *Pacer
 	IdleTimeout time.Duration
@@ -44,9 +46,10 @@ type sender struct {
 	store   *pagestore.Store
 	options ServeOptions
 	// export answers the groups that are requested next.
-	export      *sharedExport
-	readPermits chan struct{} // It holds one element for each running readGroup.
-	refusal     error         // It takes precedence over the connection errors that follow from it.
+	export             *sharedExport
+	readPermits        chan struct{} // It holds one element for each running readGroup.
+	compressionPermits chan struct{} // It is nil without compression.
+	refusal            error         // It takes precedence over the connection errors that follow from it.
 }
 
 // sharedExport is an export and its unfinished reads.
@@ -113,6 +116,9 @@ func (s *sender) answerRequest() error {
 	}
 	if s.options.BytesPerSecond > 0 {
 		s.stream.limitWrites(float64(s.options.BytesPerSecond))
+	}
+	if s.options.Compresses {
+		s.compressionPermits = newCompressionPermits()
 	}
 	answers := make(chan chan answer, sourceLookaheadCount)
 	s.Go(func() error { return s.receiveRequests(received.minimumIndex, answers) })
@@ -191,7 +197,7 @@ func (s *sender) startRead(group pagestore.Group, receiverHashes []pagestore.Has
 		err := export.ReadGroup(group, receiverHashes, func(page pagestore.StoredPage) { reply.content = appendPage(reply.content, page) })
 		<-s.readPermits
 		export.reads.Done()
-		future <- answer{reply, err}
+		future <- answer{compressPages(reply, s.compressionPermits), err}
 		return nil
 	})
 	return future

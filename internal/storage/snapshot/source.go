@@ -160,7 +160,7 @@ func (r *receiver) receiveAnswer(ctx context.Context, s *source, peer *stream, t
 		}
 		return err
 	}
-	reply, err := peer.receiveMessage(kindPages)
+	reply, err := peer.receiveMessage(kindPages, kindCompressedPages)
 	if err != nil {
 		return err
 	}
