@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"quorate/api"
+	"quorate/internal/consensus/placement"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/snapshot"
@@ -56,9 +58,9 @@ func (m *Machine) fetchSnapshot(ctx context.Context, need raft.SnapshotNeed) err
 	progress, err := snapshot.Fetch(ctx, m.Store, snapshot.FetchOptions{
 		ListSources: func() []snapshot.Source {
 			if current, isNeeded := m.replicator.GetSnapshotNeed(); isNeeded {
-				return listSources(current)
+				return m.listSources(current)
 			}
-			return listSources(need)
+			return m.listSources(need)
 		},
 		Dial: m.options.DialSource, MinimumIndex: uint64(need.MinIndex),
 		Validate: adaptToDescription(m.replicator.CheckSnapshot), OnFinalPass: adaptToDescription(m.replicator.BeginSnapshot),
@@ -73,15 +75,17 @@ func (m *Machine) fetchSnapshot(ctx context.Context, need raft.SnapshotNeed) err
 	if err == nil {
 		m.options.Logger.Info("received a snapshot", "index", progress.Index, "pages", progress.TotalPages, "resumed_pages", progress.ResumedPages,
 			"received_pages", progress.ReceivedPages, "received_bytes", progress.ReceivedBytes, "duration", time.Since(startTime),
-			"passes", fmt.Sprint(progress.Passes), "bytes_by_source", fmt.Sprint(progress.Sources))
+			"paced_duration", progress.PacedDuration, "passes", fmt.Sprint(progress.Passes), "bytes_by_source", fmt.Sprint(progress.Sources))
 	}
 	return err
 }
 
-// listSources spares the leader, which is last.
-func listSources(need raft.SnapshotNeed) (sources []snapshot.Source) {
+// listSources spares the leader, which is last, and the members that are slow or busy.
+func (m *Machine) listSources(need raft.SnapshotNeed) (sources []snapshot.Source) {
+	members := m.replicator.GetAssessment().Members
 	for position, address := range need.Sources {
-		sources = append(sources, snapshot.Source{Address: address, IsReserve: position == len(need.Sources)-1})
+		lacksCapacity := slices.ContainsFunc(members, func(member placement.Member) bool { return member.PeerAddress == address && !member.HasCapacity })
+		sources = append(sources, snapshot.Source{Address: address, IsReserve: lacksCapacity || position == len(need.Sources)-1})
 	}
 	return sources
 }
@@ -131,9 +135,14 @@ func (m *Machine) adoptSnapshot() error {
 // ServeSnapshot sends pages to the peer at the other end of connection.
 func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error {
 	remote, isTCP := connection.RemoteAddr().(*net.TCPAddr)
+	crossesLink := isTCP && !remote.IP.IsLoopback()
 	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
 		AcquireVersion: m.acquireSourceVersion, ForceCheckpoint: m.forceCheckpoint,
-		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer, Compresses: isTCP && !remote.IP.IsLoopback(),
+		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
+		ShouldCompress: func() bool {
+			self := m.replicator.GetAssessment().Self
+			return crossesLink && (self == nil || self.HasCapacity)
+		},
 	})
 }
 

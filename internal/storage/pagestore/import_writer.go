@@ -32,9 +32,9 @@ func (i *Import) openWriters() {
 	if i.description.PageCounts.Sum() < minParallelImportPages {
 		writerCount = 1
 	}
-	// Pages that the kernel cannot keep would only displace each other.
-	getCacheBytes := i.store.options.GetKernelCacheBytes
-	bypassesKernelCache := getCacheBytes != nil && i.description.PageCounts.Sum()*PageSize > getCacheBytes()
+	// Pages that the kernel cannot keep, once the store's cache has filled, would only displace each other.
+	options, totalBytes := &i.store.options, i.description.PageCounts.Sum()*PageSize
+	bypassesKernelCache := options.GetKernelCacheBytes != nil && totalBytes+min(totalBytes, options.CacheBytes) > options.GetKernelCacheBytes()
 	i.idleWriters = make(chan *importWriter, writerCount)
 	for range writerCount {
 		writer := &importWriter{owner: i, isSynced: true, bypassesKernelCache: bypassesKernelCache}

@@ -38,7 +38,7 @@ func newCompressionPermits() chan struct{} {
 }
 
 // compressPages returns pages, or releases it and returns a shorter message of kindCompressedPages. It does not wait
-// for one of permits, which may be nil.
+// for one of permits.
 func compressPages(pages *message, permits chan struct{}) *message {
 	if len(pages.payload()) < minCompressedPayloadBytes {
 		return pages

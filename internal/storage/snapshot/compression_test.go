@@ -24,7 +24,7 @@ func TestCompressionSavesWhatPagesShare(t *testing.T) {
 	}
 	require.NoError(t, errors.Join(source.Writer().Commit(1, nil), pagestoretest.CheckpointLatest(t, source.Store)))
 	destination := openReplica(t, memoryfs.New())
-	result := runTransfer(t, source, destination, transfer{serve: ServeOptions{Compresses: true}})
+	result := runTransfer(t, source, destination, transfer{serve: ServeOptions{ShouldCompress: func() bool { return true }}})
 	actual := make([]byte, pagestore.PageSize)
 	require.NoError(t, errors.Join(result.fetchErr, result.serveErr, destination.Writer().ReadPage(0, pagestore.GroupSize-1, actual)))
 	if !bytes.Equal(actual, page) || result.progress.ReceivedBytes > 10*pagestore.PageSize {

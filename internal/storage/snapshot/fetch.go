@@ -78,8 +78,9 @@ type Progress struct {
 	Pass    int
 	Passes  []PassSummary
 	Sources []SourceProgress
-	// IsPaced says that the latency of clients currently limits the rate.
-	IsPaced bool
+	// IsPaced says that the latency of clients currently limits the rate, and PacedDuration for how long it has.
+	IsPaced       bool
+	PacedDuration time.Duration
 }
 
 // PassSummary describes one pass over all groups.
@@ -218,14 +219,15 @@ func (r *receiver) countGroup(group *pagestore.IncomingGroup, recordCount int64)
 	}
 }
 
-// saveProgressIfDue spends at most one part in saveTimeDivisor of the transfer on it.
+// saveProgressIfDue spends at most one part in saveTimeDivisor of the transfer on it. Later passes repeat too little to save.
 func (r *receiver) saveProgressIfDue() error {
 	const saveTimeDivisor = 30
 	startTime := time.Now()
-	if r.importer == nil || startTime.Before(r.nextSaveTime) {
+	if r.progress.CompletedPages == r.savedPageCount || startTime.Before(r.nextSaveTime) {
 		return nil
 	}
 	err := r.importer.SaveProgress()
+	r.savedPageCount = r.progress.CompletedPages
 	r.nextSaveTime = startTime.Add(min(max(minSaveInterval, saveTimeDivisor*time.Since(startTime)), maxSaveInterval))
 	return err
 }

@@ -15,14 +15,16 @@ const (
 	toleratedRatio   = 1.2
 	toleratedLatency = 100 * time.Microsecond
 	// A sample above a threshold multiplies the rate by a factor in this range, the lower the higher it is.
-	minSlowdownFactor, maxSlowdownFactor = 0.4, 0.85
+	minSlowdownFactor, maxSlowdownFactor = 0.5, 0.85
 	// The nth low sample after it adds n times recoveryStep, so the rate returns slowly to where clients suffered,
 	// and then rises quickly.
 	recoveryStep = 0.02
 	// If probeCutCount consecutive slowdowns do not halve the excess latency, the transfer is not its cause.
 	probeCutCount = 3
-	// minPacedRate is in bytes per second.
-	minPacedRate = 16 << 20
+	// The rate keeps minCapacityShare of what the hardware allows. That ends any queue in a shared disk or link, and bounds
+	// the cost of mistaking noise for an effect (journal/decisions/replacement.md).
+	minCapacityShare = 0.5
+	minPacedRate     = 8 << 20 // Bytes per second.
 )
 
 // latencies holds one value for reads and one for writes. 0 means that there was no such request.
@@ -49,13 +51,14 @@ type Pacer struct {
 type pacedFetch struct {
 	limiter    *transferLimiter
 	rate       float64 // In bytes per second.
+	capacity   float64 // The recent rate while f.rate did not limit it.
 	thresholds latencyThresholds
 	// toleratedExcess is the part of the excess, the ratio of latency to threshold minus 1, that has another cause.
 	toleratedExcess float64
 	lowSampleCount  int // Since the last slowdown.
-	// The last cutCount samples were high. The first of them had initialExcess, at initialRate.
-	cutCount                   int
-	initialExcess, initialRate float64
+	// The last cutCount samples were high. The first of them had initialExcess.
+	cutCount      int
+	initialExcess float64
 }
 
 // ObserveLatency takes the mean latencies of the clients' requests since its last call. It expects a few calls a second.
@@ -76,22 +79,25 @@ func (f *pacedFetch) adjustRate(sample latencies) {
 			excess = max(excess, float64(sample[kind])/float64(limit)-1)
 		}
 	}
+	if f.capacity = max(f.capacity, measuredRate); measuredRate < 0.9*f.rate {
+		f.capacity += (measuredRate - f.capacity) / 4
+	}
 	switch {
 	case excess <= f.toleratedExcess:
 		f.lowSampleCount++
 		f.cutCount, f.rate = 0, f.rate*(1+recoveryStep*float64(f.lowSampleCount))
-		f.toleratedExcess = min(f.toleratedExcess, (3*f.toleratedExcess+addTolerance(excess))/4)
-		if f.rate > 4*measuredRate && measuredRate > 0 {
+		f.toleratedExcess = min(f.toleratedExcess, (15*f.toleratedExcess+addTolerance(excess))/16)
+		if f.rate > 2*f.capacity {
 			f.rate = math.Inf(1)
 		}
 	case f.cutCount == probeCutCount && excess-f.toleratedExcess > (f.initialExcess-f.toleratedExcess)/2:
-		f.cutCount, f.rate, f.toleratedExcess = 0, f.initialRate, addTolerance(excess)
+		f.cutCount, f.rate, f.toleratedExcess = 0, math.Inf(1), addTolerance(excess)
 	default:
 		if f.cutCount %= probeCutCount; f.cutCount == 0 {
-			f.initialExcess, f.initialRate = excess, f.rate
+			f.initialExcess = excess
 		}
 		slowdownFactor := max(maxSlowdownFactor*math.Sqrt((1+f.toleratedExcess)/(1+excess)), minSlowdownFactor)
-		f.lowSampleCount, f.cutCount, f.rate = 0, f.cutCount+1, max(min(f.rate, measuredRate)*slowdownFactor, minPacedRate)
+		f.lowSampleCount, f.cutCount, f.rate = 0, f.cutCount+1, max(min(f.rate, measuredRate)*slowdownFactor, minCapacityShare*f.capacity, minPacedRate)
 	}
 	f.limiter.setPacedRate(f.rate)
 }
@@ -143,11 +149,11 @@ func (p *Pacer) endFetch() {
 	p.fetch = nil
 }
 
-// isLimiting reports whether the last sample lowered the rate of the running Fetch.
+// isLimiting reports whether the running Fetch is held below the capacity.
 func (p *Pacer) isLimiting() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.fetch != nil && p.fetch.cutCount > 0
+	return p.fetch != nil && p.fetch.rate < p.fetch.capacity
 }
 
 // addTransfers counts the transfers that the node serves.

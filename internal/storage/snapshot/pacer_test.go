@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -16,14 +17,14 @@ const (
 
 // simulateFetch runs a new node's Pacer for a minute, beside a source that has seen the latency at a rate of 0.
 // It returns the mean rate, and the share of the time with more than 1.5 times usualLatency.
-func simulateFetch(t *testing.T, beforeFetch, duringFetch func(bytesPerSecond float64) time.Duration) (meanRate, slowShare float64) {
+func simulateFetch(t *testing.T, maxRate int64, beforeFetch, duringFetch func(bytesPerSecond float64) time.Duration) (meanRate, slowShare float64) {
 	const sampleInterval, sampleCount = 250 * time.Millisecond, 240
 	synctest.Test(t, func(t *testing.T) {
 		var source, receiver Pacer
 		for range 100 {
 			source.ObserveLatency(0, beforeFetch(0))
 		}
-		limiter := receiver.beginFetch(hardwareRate)
+		limiter := receiver.beginFetch(maxRate)
 		receiver.adoptThresholds(source.getThresholds())
 		for range sampleCount {
 			byteCount := 0
@@ -45,7 +46,8 @@ func getUsualLatency(float64) time.Duration { return usualLatency }
 
 func TestPacerFindsTheRateThatASharedDiskAllows(t *testing.T) {
 	for _, capacity := range []float64{100e6, 400e6} {
-		meanRate, slowShare := simulateFetch(t, getUsualLatency, func(bytesPerSecond float64) time.Duration {
+		// The transfer can take the share of the clients too.
+		meanRate, slowShare := simulateFetch(t, int64(1.6*capacity), getUsualLatency, func(bytesPerSecond float64) time.Duration {
 			return usualLatency + time.Duration(max(bytesPerSecond/capacity-1, 0)*float64(4*usualLatency))
 		})
 		if meanRate < 0.8*capacity || meanRate > 1.2*capacity || slowShare > 0.15 {
@@ -65,8 +67,23 @@ func TestPacerIgnoresLatencyWithAnotherCause(t *testing.T) {
 		"slower leader": {getUsualLatency, func(float64) time.Duration { return 5 * usualLatency }},
 		"noise":         {drawLatency, drawLatency},
 	} {
-		if meanRate, _ := simulateFetch(t, latencies[0], latencies[1]); meanRate < 0.9*hardwareRate {
+		if meanRate, _ := simulateFetch(t, hardwareRate, latencies[0], latencies[1]); meanRate < 0.9*hardwareRate {
 			t.Errorf("%s: mean rate = %.0f, expected at least 90%% of %.0f", name, meanRate, hardwareRate)
 		}
+	}
+}
+
+// Hosts that withhold processor time give bursts of high latency, whatever the rate.
+func TestPacerKeepsMostOfTheRateOnNoisyHosts(t *testing.T) {
+	for seed := range uint64(3) {
+		random, level := rand.New(rand.NewPCG(seed, 1)), 0.0
+		meanRate, _ := simulateFetch(t, hardwareRate, getUsualLatency, func(float64) time.Duration {
+			level = 0.9*level + 0.2*random.NormFloat64() + 0.05
+			return time.Duration(float64(usualLatency) * max(math.Exp(level+0.4*random.NormFloat64()), 1))
+		})
+		if meanRate < 0.7*hardwareRate {
+			t.Errorf("seed %d: mean rate = %.0f, expected at least 70%% of %.0f", seed, meanRate, hardwareRate)
+		}
+		t.Log(meanRate)
 	}
 }

@@ -132,7 +132,7 @@ func (r *receiver) assignTasks() {
 		return
 	}
 	for _, idle := range r.sources {
-		for idle.offer != nil && len(idle.inFlight) < min(maxRepeatedCount, idle.window) {
+		for idle.offer != nil && len(idle.inFlight) < maxRepeatedCount {
 			overdue := r.findOverdueTask(idle)
 			if overdue == nil {
 				break

@@ -37,11 +37,12 @@ type receiver struct {
 	// storeSlots holds one element for each reply that has been read and is not yet stored or dropped.
 	storeSlots chan struct{}
 
-	store    *pagestore.Store
-	options  FetchOptions
-	limiter  *transferLimiter
-	importer *pagestore.Import // It is nil until a source has made an offer.
-	progress Progress
+	store          *pagestore.Store
+	options        FetchOptions
+	limiter        *transferLimiter
+	importer       *pagestore.Import // It is nil until a source has made an offer.
+	progress       Progress
+	savedPageCount int64 // The value of progress.CompletedPages at the last save.
 
 	sources []*source // Those that are connected or connecting.
 	// failures holds the last failure of each address.
@@ -115,7 +116,9 @@ func (r *receiver) runPeriodicWork() error {
 	}
 	if r.importer != nil && now.After(r.nextProgressTime) {
 		r.nextProgressTime = now.Add(progressInterval)
-		r.reportProgress()
+		if r.reportProgress(); r.progress.IsPaced {
+			r.progress.PacedDuration += progressInterval
+		}
 	}
 	return r.saveProgressIfDue()
 }

@@ -32,8 +32,9 @@ type ServeOptions struct {
 	ForceCheckpoint func(ctx context.Context, minimumIndex uint64) error
 	// BytesPerSecond limits the rate at which a receiver takes pages from all its sources together.
 	BytesPerSecond int64
-	// Compresses spends processor time to send fewer bytes, which pays unless both ends are on one host.
-	Compresses bool
+	// ShouldCompress reports whether to spend processor time on the next group to send fewer bytes. By default
+	// it never does.
+	ShouldCompress func() bool
 	// Pacer supplies the latency that clients had before the transfer.
 	Pacer       *Pacer
 	IdleTimeout time.Duration
@@ -117,7 +118,7 @@ func (s *sender) answerRequest() error {
 	if s.options.BytesPerSecond > 0 {
 		s.stream.limitWrites(float64(s.options.BytesPerSecond))
 	}
-	if s.options.Compresses {
+	if s.options.ShouldCompress != nil {
 		s.compressionPermits = newCompressionPermits()
 	}
 	answers := make(chan chan answer, sourceLookaheadCount)
@@ -197,7 +198,10 @@ func (s *sender) startRead(group pagestore.Group, receiverHashes []pagestore.Has
 		err := export.ReadGroup(group, receiverHashes, func(page pagestore.StoredPage) { reply.content = appendPage(reply.content, page) })
 		<-s.readPermits
 		export.reads.Done()
-		future <- answer{compressPages(reply, s.compressionPermits), err}
+		if s.compressionPermits != nil && s.options.ShouldCompress() {
+			reply = compressPages(reply, s.compressionPermits)
+		}
+		future <- answer{reply, err}
 		return nil
 	})
 	return future
@@ -206,15 +210,18 @@ func (s *sender) startRead(group pagestore.Group, receiverHashes []pagestore.Has
 // sendAnswers returns once answers is closed, or after a refusal.
 func (s *sender) sendAnswers(answers <-chan chan answer) error {
 	for {
-		future, err := receiveChannelValue(s.ctx, answers)
+		future, err := waitForInput(s.ctx, s.stream, answers)
 		if err != nil || future == nil {
+			return cmp.Or(err, s.stream.flushBatch(s.ctx))
+		}
+		next, err := waitForInput(s.ctx, s.stream, future)
+		if err != nil {
 			return err
 		}
-		next := <-future
 		if next.err != nil {
 			return s.sendRefusal(next.err)
 		}
-		if err := s.stream.sendMessage(s.ctx, next.message); err != nil {
+		if err := s.stream.queueMessage(s.ctx, next.message); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,10 @@ import (
 const (
 	// The window of a source grows while its answers take at most targetQueueDelay longer than its fastest one, and
 	// otherwise shrinks. A slow source therefore holds few groups.
-	minWindow, initialWindow, maxWindow = 1, 4, 256
-	targetQueueDelay                    = 50 * time.Millisecond
+	minWindow, maxWindow = sourceWorkerCount, 1024
+	targetQueueDelay     = 30 * time.Millisecond
+	// Only this many late answers shrink the window by one, because one pause of a host delays a whole window.
+	lateAnswersPerDecrement = 3
 	// maxRequestCount adds the two offers that can be pending.
 	maxRequestCount = maxWindow + 2
 )
@@ -31,6 +33,7 @@ type source struct {
 	pendingOfferCount int
 	// window limits the length of inFlight. latency is that of the last answer.
 	window              int
+	lateAnswerCount     int
 	latency, minLatency time.Duration
 	receivedBytes       int64
 	storedGroupCount    int // Since the last preliminary pass began.
@@ -46,7 +49,7 @@ type sourceRequest struct {
 }
 
 func (r *receiver) startSource(listed Source) *source {
-	s := &source{Source: listed, unsent: make(chan sourceRequest, maxRequestCount), window: initialWindow}
+	s := &source{Source: listed, unsent: make(chan sourceRequest, maxRequestCount), window: minWindow}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(r.ctx)
 	s.requestOffer(r.minimumIndex)
@@ -83,7 +86,9 @@ func (s *source) completeRequest() {
 	switch {
 	case answered.task == nil:
 	case s.latency > s.minLatency+targetQueueDelay:
-		s.window = max(s.window-1, minWindow)
+		if s.lateAnswerCount++; s.lateAnswerCount%lateAnswersPerDecrement == 0 {
+			s.window = max(s.window-1, minWindow)
+		}
 	case 2*len(s.inFlight) >= s.window:
 		s.window = min(s.window+1, maxWindow)
 	}
@@ -104,12 +109,11 @@ func (r *receiver) exchangeMessages(ctx context.Context, s *source) error {
 	peer.afterRead = func(byteCount int) error { return r.limiter.waitForBytes(ctx, byteCount) }
 	group.Go(func() error {
 		for isFirst := true; ; isFirst = false {
-			next, err := receiveChannelValue(ctx, s.unsent)
-			if err != nil {
-				return err
+			next, err := waitForInput(ctx, peer, s.unsent)
+			if err == nil {
+				err = sendValue(ctx, sent, next)
 			}
-			sent <- next
-			if peer.sendMessage(ctx, next.encode(isFirst)) != nil {
+			if err != nil || peer.queueMessage(ctx, next.encode(isFirst)) != nil {
 				return nil // The reader reports the cause, which may be a refusal.
 			}
 		}

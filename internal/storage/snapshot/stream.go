@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -23,6 +24,9 @@ const (
 	maxPayloadBytes = 2 << 20
 	// maxBurstBytes limits one read or write.
 	maxBurstBytes = 256 << 10
+	// Short messages wait up to batchDelay to share a write of batchBytes. After the first pass, nearly all are short.
+	batchBytes = 56 << 10
+	batchDelay = 250 * time.Microsecond
 )
 
 // message is a pooled buffer that holds a header and a payload.
@@ -46,12 +50,16 @@ type stream struct {
 	connection   net.Conn
 	idleTimeout  time.Duration
 	writeLimiter *rate.Limiter
+	batch        []byte // Queued messages.
+	reader       *bufio.Reader
 	// afterRead, if set, can delay the next read.
 	afterRead func(byteCount int) error
 }
 
 func newStream(connection net.Conn, idleTimeout time.Duration) *stream {
-	return &stream{connection: connection, idleTimeout: idleTimeout, writeLimiter: rate.NewLimiter(rate.Inf, maxBurstBytes)}
+	s := &stream{connection: connection, idleTimeout: idleTimeout, writeLimiter: rate.NewLimiter(rate.Inf, maxBurstBytes)}
+	s.reader = bufio.NewReaderSize(s, batchBytes)
+	return s
 }
 
 func (s *stream) limitWrites(bytesPerSecond float64) {
@@ -76,12 +84,53 @@ func (s *stream) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
-// sendMessage sends and releases m.
+// sendMessage sends the queued messages and m, which it releases.
 func (s *stream) sendMessage(ctx context.Context, m *message) error {
+	if err := s.queueMessage(ctx, m); err != nil {
+		return err
+	}
+	return s.flushBatch(ctx)
+}
+
+// queueMessage is like sendMessage, but may leave m to a later call or to waitForInput.
+func (s *stream) queueMessage(ctx context.Context, m *message) error {
 	defer m.release()
 	binary.LittleEndian.PutUint32(m.content[1:], uint32(len(m.payload())))
 	m.content = binary.LittleEndian.AppendUint64(m.content, xxh3.Hash(m.content))
-	for burst := range slices.Chunk(m.content, s.writeLimiter.Burst()) {
+	if len(s.batch)+len(m.content) > batchBytes {
+		if err := s.flushBatch(ctx); err != nil {
+			return err
+		}
+	}
+	if len(m.content) > batchBytes {
+		return s.writeBursts(ctx, m.content)
+	}
+	s.batch = append(s.batch, m.content...)
+	return nil
+}
+
+// waitForInput receives what the caller needs for its next message. It sends the queued ones if that takes long.
+func waitForInput[Value any](ctx context.Context, s *stream, inputs <-chan Value) (input Value, err error) {
+	if len(s.batch) > 0 && len(inputs) == 0 {
+		select {
+		case input = <-inputs:
+			return input, nil
+		case <-time.After(batchDelay):
+		}
+		if err := s.flushBatch(ctx); err != nil {
+			return input, err
+		}
+	}
+	return receiveChannelValue(ctx, inputs)
+}
+
+func (s *stream) flushBatch(ctx context.Context) error {
+	defer func() { s.batch = s.batch[:0] }()
+	return s.writeBursts(ctx, s.batch)
+}
+
+func (s *stream) writeBursts(ctx context.Context, content []byte) error {
+	for burst := range slices.Chunk(content, s.writeLimiter.Burst()) {
 		if err := s.writeLimiter.WaitN(ctx, len(burst)); err != nil {
 			return err
 		}
@@ -98,7 +147,7 @@ func (s *stream) sendMessage(ctx context.Context, m *message) error {
 // receiveMessage returns the next message other than a keepalive, which must be of one of expectedKinds.
 func (s *stream) receiveMessage(expectedKinds ...messageKind) (*message, error) {
 	for {
-		m, err := readMessage(s)
+		m, err := readMessage(s.reader)
 		if err != nil {
 			return nil, err
 		}
