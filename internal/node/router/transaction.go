@@ -84,6 +84,9 @@ func (r *Router) beginLocally(ctx context.Context, term raft.Term, options servi
 		local.Suspend()
 		return nil, err
 	}
+	if options.Isolation == service.IsolationReadCommitted {
+		local.SetReadConfirmation(r.confirmStatement)
+	}
 	return &localTransaction{Transaction: local, router: r, term: term}, nil
 }
 

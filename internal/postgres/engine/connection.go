@@ -3,6 +3,7 @@ package engine
 import (
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sequence"
 )
 
@@ -35,6 +36,8 @@ type Connection interface {
 	HasDeferredViolations() bool
 	// DeferForeignKeys defers every foreign key, or ends that and forgets the violations since. It outdates SQLite's programs.
 	DeferForeignKeys(isDeferred bool) error
+	// LockTable locks the SQLite table with name. Its error is returned as a DeliveryError.
+	LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error
 
 	// ExecuteDefinition and EditSchema implement ddl.Storage.
 	ExecuteDefinition(sql string) error

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/postgres/ddl"
 	"quorate/internal/postgres/scan"
 	"quorate/internal/query"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -117,17 +118,24 @@ func MayDefineObjects(statement *query.Statement) bool {
 	return statement.Analysis.ChangesSchema
 }
 
-// lockTables accepts the mode that only keeps the tables from being dropped. A schema change fails the transaction instead.
+// tableLockModes is indexed by PostgreSQL's number of a mode, from ROW EXCLUSIVE on. The weaker modes only keep a table
+// from being dropped, and a schema change fails the transaction instead. No mode blocks a plain query.
+var tableLockModes = map[int32]rowlock.Mode{
+	3: rowlock.ModeCommutative, 4: rowlock.ModeCommutative, 5: rowlock.ModeShared, 6: rowlock.ModeExclusive, 7: rowlock.ModeExclusive, 8: rowlock.ModeExclusive,
+}
+
 func (e *Executor) lockTables(statement *ast.LockStmt) error {
-	const accessShareMode = 1
 	for _, node := range statement.Relations {
-		if _, err := e.resolveRelation(node.GetRangeVar()); err != nil {
+		relation, err := e.resolveRelation(node.GetRangeVar())
+		if mode, needsLock := tableLockModes[statement.Mode]; err == nil && needsLock {
+			if relation.Kind != catalog.KindTable {
+				return query.NewSQLError(sqlstate.FeatureNotSupported, `LOCK TABLE is supported only for tables, and "%s" is none`, relation.Name)
+			}
+			err = e.connection.LockTable(relation.GetSource(), mode, statement.Nowait)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	if statement.Mode != accessShareMode {
-		return query.NewSQLError(sqlstate.FeatureNotSupported, "LOCK TABLE is supported only in ACCESS SHARE mode").
-			WithHint("Lock rows with SELECT ... FOR UPDATE, or use the isolation level SERIALIZABLE.")
 	}
 	return nil
 }

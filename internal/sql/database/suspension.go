@@ -2,8 +2,12 @@ package database
 
 import (
 	"errors"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/readset"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
+	"slices"
 )
 
 // SuspendedTransaction is a transaction of session.ModeSpeculative that occupies no Connection: a pinned version
@@ -38,6 +42,53 @@ func (c *Connection) Suspend(suspended *SuspendedTransaction) (err error) {
 		c.Detach()
 		return err
 	}
+	c.movePagesTo(suspended)
+	return nil
+}
+
+// SuspendWithoutNewChanges is Suspend for the state of the transaction at the last Resume, when it had counters.
+// It is Detach instead if the session cannot return to that state.
+func (c *Connection) SuspendWithoutNewChanges(suspended *SuspendedTransaction, counters sqlite.Counters) {
+	s := c.Session
+	if s.IsBroken() || c.pages.hasNewWrites || s.TransactionTraits()&session.TraitStateful != 0 || s.Rollback() != nil {
+		c.Detach()
+		return
+	}
+	suspended.SetCounters(counters)
+	c.movePagesTo(suspended)
+}
+
+// MayHaveChanged reports whether a statement that has fetched pages from the transaction could have another result
+// if the changes of the transaction were made on a later version. base is the file of its version.
+func (t *SuspendedTransaction) MayHaveChanged(pages []uint32, base *LivePages, changes *readset.ChangeIndex) bool {
+	sequence := base.version.Sequence()
+	if t.IsEmpty() || changes.MayAnyHaveChanged(pages, sequence) {
+		return true
+	}
+	if t.changed == nil || !slices.ContainsFunc(pages, func(number uint32) bool { return t.mayHaveMovedRows(number, base) }) {
+		return false
+	}
+	for number := range t.changed.Numbers() { // The statement may have read rows that were on any of these pages.
+		if number != 0 && changes.MayHaveChanged(number, sequence) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveMovedRows is false for a page that is unchanged or has stayed a leaf. Rows move between leaves only together
+// with a change of the page above them.
+func (t *SuspendedTransaction) mayHaveMovedRows(number uint32, base *LivePages) bool {
+	if !t.changed.Contains(number) {
+		return false
+	}
+	page, stored := statePagePool.Get().(*[pagestore.PageSize]byte), base.locatePage(number)
+	defer statePagePool.Put(page)
+	return base.version.ReadPagePrefix(stored.Space, stored.Number, page[:], 1) != nil || !(*fileformat.Page)(page).IsLeaf() ||
+		t.changed.ReadPage(number, page[:]) != nil || !(*fileformat.Page)(page).IsLeaf()
+}
+
+func (c *Connection) movePagesTo(suspended *SuspendedTransaction) {
 	suspended.version, suspended.pageCount, c.pages.version = c.pages.version, c.pages.pageCount, nil
 	if !c.pages.changed.IsEmpty() {
 		suspended.changed, c.pages.changed = c.pages.changed, c.database.NewPrivatePages()
@@ -46,7 +97,6 @@ func (c *Connection) Suspend(suspended *SuspendedTransaction) (err error) {
 	if !c.isSmallEnoughToKeep() {
 		c.Close()
 	}
-	return nil
 }
 
 // Resume is Attach for the transaction in suspended, which it empties.

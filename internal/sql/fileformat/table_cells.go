@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// IsLeaf reports whether p, which is not page 0, is a leaf of a table or of an index.
+func (p *Page) IsLeaf() bool { return p[0] == tableLeaf || p[0] == indexLeaf }
+
 // TablePage gives random access to the cells of one page of a table's b-tree, other than page 0.
 type TablePage struct {
 	file *File

@@ -68,6 +68,7 @@ type writeAttempt struct {
 	traits              session.Traits
 	droppedSchemaRowids []int64
 	changedRows         rowlock.ChangeSet
+	recordsValueKeys    bool
 	moves               rowchange.Moves
 	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
 	sequences *sequenceMerge
@@ -141,7 +142,7 @@ func (a *writeAttempt) startWatching(head *writer.Head) {
 		a.lockTables(head, maps.Clone(a.usedTables), &a.command.Request)
 	}
 	a.schemaVersion, a.captures = head.SchemaVersion(), map[*rowchange.Capture]*rowchange.Capture{}
-	a.moves.Tables = head.ListTrackedTables()
+	a.moves.Tables, a.recordsValueKeys = head.ListTrackedTables(), a.manager.database.RowLocks.TracksValues()
 	for _, capture := range head.RowCaptures() {
 		a.captures[capture] = &rowchange.Capture{Table: capture.Table}
 	}
@@ -192,7 +193,7 @@ func (a *writeAttempt) executeCommand() (writer.Outcome, error) {
 	}
 	connection.Changes.Subscribe(a)
 	connection.SetActionObserver(a.observeAction)
-	connection.Moves = a.moves
+	connection.Moves, connection.RecordsValueKeys = a.moves, a.recordsValueKeys
 	outcome, err := a.epoch.RunPrivately(connection, a.command, w.limits, &a.statementTimer)
 	a.moves = connection.Moves
 	a.traits, a.droppedSchemaRowids, a.changedRows = connection.TransactionTraits(), connection.DroppedSchemaRowids(), connection.ChangedRows
@@ -243,7 +244,7 @@ func (a *writeAttempt) checkMoves(head *writer.Head) error {
 
 // commit validates the attempt, and applies changes unless the command has failed.
 func (a *writeAttempt) commit(head *writer.Head, changes *merge) (err error) {
-	if a.watch.HasConflict() || head.SchemaVersion() != a.schemaVersion {
+	if a.watch.HasConflict() || head.SchemaVersion() != a.schemaVersion || a.recordsValueKeys != a.manager.database.RowLocks.TracksValues() {
 		return errConflict
 	}
 	if changes != nil {

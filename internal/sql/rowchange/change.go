@@ -11,6 +11,11 @@ type Table struct {
 	Name string
 	// NameHash is the same in every connection and process.
 	NameHash uint64
+
+	// layout is nil until it is needed, and lacks the foreign keys unless isComplete is set.
+	layout     *Layout
+	primaryKey *UniqueKey
+	isComplete bool
 }
 
 // Side selects the content of a row before or after a change.

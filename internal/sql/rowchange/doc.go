@@ -12,6 +12,7 @@
 //	ROLLBACK TO    RollBackTo: each is truncated to that length
 //	RELEASE        ReleaseSavepoint
 //
-// The consumers in this package are Moves, for the keys that have changed, and Capture, for the rows that an index
-// build must read again.
+// The consumers in this package are Moves, for the keys that have changed; Capture, for the rows that an index
+// build must read again; and Log, from which another connection can repeat the changes. A Layout gives the keys of the
+// locks that a change needs: those of its row, of its unique values and of its parents.
 package rowchange

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/sql/sqlite"
 )
 
-// Consumer receives the changes of a Recorder. It must not run a statement on the connection.
+// Consumer receives the changes of a Recorder. It may run a statement only through sqlite.Conn.RunNested.
 type Consumer interface {
 	RecordChange(change *Change)
 }
@@ -31,6 +31,8 @@ type Recorder struct {
 	// savepoints holds the innermost last.
 	savepoints []savepoint
 	tables     map[string]*Table
+	// statements holds those of the computed keys.
+	statements []*sqlite.Statement
 	// change.Table stays set between changes, which saves the lookup for consecutive ones in a table.
 	change Change
 }
@@ -84,7 +86,10 @@ func (r *Recorder) GetTable(name string) *Table {
 
 // ForgetSchema must follow a change of the schema.
 func (r *Recorder) ForgetSchema() {
-	r.tables, r.change.Table = nil, nil
+	for _, statement := range r.statements {
+		statement.Close()
+	}
+	r.tables, r.statements, r.change.Table = nil, nil, nil
 	r.conn.ForgetKeyColumns()
 }
 

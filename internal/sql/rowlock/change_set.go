@@ -41,6 +41,9 @@ func (c *ChangeSet) AddOther(request Request) {
 	}
 }
 
+// IsApproximate reports whether some keys are in neither Keys nor Others.
+func (c *ChangeSet) IsApproximate() bool { return c.filter != nil }
+
 // IsEmpty reports whether no key has been added.
 func (c *ChangeSet) IsEmpty() bool { return len(c.Keys) == 0 && len(c.Others) == 0 }
 

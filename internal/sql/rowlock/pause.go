@@ -15,6 +15,13 @@ func (t *Table) PauseGrants(pause context.Context) {
 	t.pause = pause
 }
 
+// IsPaused reports whether the pause of PauseGrants is in effect.
+func (t *Table) IsPaused() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pause != nil && t.pause.Err() == nil
+}
+
 func (t *Table) isPausedLocked(owner *Owner) bool {
 	if t.pause != nil && t.pause.Err() != nil {
 		t.pause = nil

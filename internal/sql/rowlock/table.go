@@ -107,6 +107,16 @@ func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
 	owner.keys = nil
 }
 
+// CountWaiters returns the number of requests that wait for a holder. It visits every lock.
+func (t *Table) CountWaiters() (count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, held := range t.locks {
+		count += len(held.waiters)
+	}
+	return count
+}
+
 // CountGrants returns an argument for ReleaseLaterGrants.
 func (t *Table) CountGrants(owner *Owner) int {
 	t.mutex.Lock()

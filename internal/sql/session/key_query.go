@@ -1,10 +1,13 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
@@ -14,12 +17,28 @@ type lockingState struct {
 	clause      lockingClause
 	fingerprint uint64
 	isAnalyzed  bool
-	// keyQuery is the query with the key of each of its tables appended to the columns. It is nil if the
-	// query selects from no table.
+	// keyQuery is the query with the key columns of each of sources appended to its own. It is nil if the query
+	// selects from no table. Under SKIP LOCKED it omits the rows for which sqlite.LockFunctionName is true.
 	keyQuery *preparedStatement
-	// keyLengths holds the number of columns in each of those keys.
-	keyLengths     []int
-	keyColumnCount int
+	sources  []lockedSource
+}
+
+// lockedSource is a table whose rows a query locks. Its key columns are those of uniqueKeys, in their order.
+type lockedSource struct {
+	table *rowchange.Table
+	// uniqueKeys starts with the key of the row.
+	uniqueKeys  []*rowchange.UniqueKey
+	columnCount int
+	// columnList has a comma before each key column.
+	columnList string
+}
+
+func (source *lockedSource) getRowKey(values []query.Value) rowlock.Key {
+	key := rowlock.Key(source.table.NameHash)
+	for _, value := range values[:len(source.uniqueKeys[0].Columns)] {
+		key = rowchange.ExtendRowKey(key, value)
+	}
+	return key
 }
 
 // Close frees the statement, its translations and its key query.
@@ -37,20 +56,31 @@ func (s *Session) prepareKeyQuery(locking *lockingState, text string) error {
 		return err
 	}
 	sql := summary.Text
-	locking.keyLengths, locking.keyColumnCount = nil, 0
-	sources := tree.Cores[0].From
-	keyColumns, err := s.formatKeyColumns(locking, tree, sources)
-	if keyColumns == "" || err != nil {
+	locking.sources = nil
+	core := tree.Cores[0]
+	if err := s.addLockedSources(locking, tree, core.From); err != nil || len(locking.sources) == 0 {
 		return err
 	}
 	if locking.clause.isPresent {
 		sql = sql[:tree.Lock.Start] + sql[tree.Lock.End:]
+		if s.isAggregateQuery(tree, sql) {
+			return query.NewError(query.ClassInvalid, "FOR UPDATE is not allowed with aggregate functions: lock the rows with a separate query")
+		}
 	}
-	columnsEnd := tree.Cores[0].ColumnsEnd
-	if locking.clause.isPresent && s.isAggregateQuery(tree, sql) {
-		return query.NewError(query.ClassInvalid, "FOR UPDATE is not allowed with aggregate functions: lock the rows with a separate query")
+	var keyColumns, filter string
+	for index, source := range locking.sources {
+		keyColumns += source.columnList
+		filter += fmt.Sprintf(" AND NOT %s(%d%s)", sqlite.LockFunctionName, index, source.columnList)
 	}
-	sql = sql[:columnsEnd] + keyColumns + " " + sql[columnsEnd:]
+	switch {
+	case locking.clause.policy != PolicySkipLocked:
+	case core.Where != nil:
+		sql = sql[:core.Where.Start] + "(" + core.Where.GetText(sql) + ")" + filter + " " + sql[core.Where.End:]
+	default:
+		end := findCoreEnd(core, sql)
+		sql = sql[:end] + "\nWHERE 1" + filter + " " + sql[end:]
+	}
+	sql = sql[:core.ColumnsEnd] + keyColumns + " " + sql[core.ColumnsEnd:]
 	script := s.NewScript(sql)
 	defer script.Close()
 	replacement, names, _ := anonymizeParameters(sql, syntax.SQLite.Summarize(sql).HasManyPlaceholders) // The statement itself has passed the limit.
@@ -72,6 +102,13 @@ func (s *Session) isAggregateQuery(tree *syntax.Select, sql string) bool {
 	if core.Having != nil {
 		return true
 	}
+	end := findCoreEnd(core, sql)
+	_, err := s.describeColumns(sql[:end] + "\nHAVING 1 " + sql[end:])
+	return err == nil
+}
+
+// findCoreEnd returns the offset in sql of the first clause of core that follows HAVING, or else its end.
+func findCoreEnd(core *syntax.Core, sql string) int {
 	end, depth := len(sql), 0
 	scanner := syntax.NewScanner(sql)
 	for token := scanner.Next(); token.Kind != syntax.KindEnd; token = scanner.Next() {
@@ -84,41 +121,55 @@ func (s *Session) isAggregateQuery(tree *syntax.Select, sql string) bool {
 			end = min(end, token.Offset)
 		}
 	}
-	_, err := s.describeColumns(sql[:end] + "\nHAVING 1 " + sql[end:])
-	return err == nil
+	return end
 }
 
-// formatKeyColumns returns the key columns of the tables in sources, each after a comma, and counts them in locking.
-func (s *Session) formatKeyColumns(locking *lockingState, tree *syntax.Select, sources []*syntax.Source) (string, error) {
-	var list strings.Builder
+// addLockedSources adds the tables in sources to locking.
+func (s *Session) addLockedSources(locking *lockingState, tree *syntax.Select, sources []*syntax.Source) error {
 	for _, source := range sources {
-		nested, err := s.formatKeyColumns(locking, tree, source.Nested)
-		if err != nil {
-			return "", err
+		if err := s.addLockedSources(locking, tree, source.Nested); err != nil {
+			return err
 		}
-		list.WriteString(nested)
 		alias := source.Name
 		if source.Alias.Kind != syntax.KindEnd {
 			alias = source.Alias
 		}
-		columns, err := s.findSourceKey(tree, source)
-		if err != nil {
-			return "", err
-		}
-		if tables := locking.clause.tables; columns == nil || tables != nil && !slices.Contains(tables, strings.ToLower(alias.Unquote())) {
+		if tables := locking.clause.tables; tables != nil && !slices.Contains(tables, strings.ToLower(alias.Unquote())) {
 			continue
 		}
-		for _, column := range columns {
-			list.WriteString(", " + syntax.QuoteWithBackticks(alias.Unquote()) + "." + syntax.QuoteWithBackticks(column.Name))
+		table, err := s.findSourceTable(tree, source)
+		if table != nil {
+			err = s.addLockedSource(locking, table, alias.Unquote())
 		}
-		locking.keyLengths = append(locking.keyLengths, len(columns))
-		locking.keyColumnCount += len(columns)
+		if err != nil {
+			return err
+		}
 	}
-	return list.String(), nil
+	return nil
 }
 
-// findSourceKey returns the columns that identify a row of source, or nil if it is not a table.
-func (s *Session) findSourceKey(tree *syntax.Select, source *syntax.Source) ([]sqlite.KeyColumn, error) {
+func (s *Session) addLockedSource(locking *lockingState, table *rowchange.Table, alias string) error {
+	layout, err := s.Changes.GetLayout(table)
+	if err != nil {
+		return err
+	}
+	added := lockedSource{table: table}
+	for index := range layout.UniqueKeys {
+		key := &layout.UniqueKeys[index]
+		if key.IsComputed() || index > 0 && !locking.clause.isPresent { // No foreign key can refer to a computed key.
+			continue
+		}
+		added.uniqueKeys, added.columnCount = append(added.uniqueKeys, key), added.columnCount+len(key.Columns)
+		for _, column := range key.Columns {
+			added.columnList += ", " + syntax.QuoteWithBackticks(alias) + "." + syntax.QuoteWithBackticks(layout.Columns[column].Name)
+		}
+	}
+	locking.sources = append(locking.sources, added)
+	return nil
+}
+
+// findSourceTable returns nil if source is not a table.
+func (s *Session) findSourceTable(tree *syntax.Select, source *syntax.Source) (*rowchange.Table, error) {
 	if source.Name.Kind == syntax.KindEnd || source.IsCall {
 		return nil, nil
 	}
@@ -126,37 +177,33 @@ func (s *Session) findSourceKey(tree *syntax.Select, source *syntax.Source) ([]s
 	if slices.ContainsFunc(tree.With.Tables, func(table syntax.CommonTable) bool { return strings.EqualFold(table.Name.Unquote(), name) }) {
 		return nil, nil
 	}
-	if isTable, err := s.IsTable(name); !isTable {
-		return nil, err
+	return s.Changes.FindTable(name)
+}
+
+// analyzeLocking prepares the key query on first use. A statement with a locking clause must not succeed without one.
+func (r *scriptRun) analyzeLocking(locking *lockingState, sql string) (err error) {
+	if !locking.isAnalyzed {
+		err = r.session.prepareKeyQuery(locking, sql)
+		locking.isAnalyzed = err == nil
 	}
-	if columns, err := s.GetKeyColumns(name); columns != nil || err != nil {
-		return columns, err
+	if err == nil && locking.keyQuery == nil && locking.clause.isPresent {
+		return query.NewError(query.ClassInvalid, "FOR UPDATE needs a table in the FROM clause: it cannot lock through a view or subquery")
 	}
-	return []sqlite.KeyColumn{{Name: "_rowid_"}}, nil
+	return err
 }
 
 // selectKeys puts the keys of the rows that sql will return in Session.statementRows. It stops once
 // there are more than maxKeyCount.
 func (r *scriptRun) selectKeys(locking *lockingState, sql string, maxKeyCount int) error {
 	s := r.session
-	if !locking.isAnalyzed {
-		if err := s.prepareKeyQuery(locking, sql); err != nil {
-			if locking.clause.isPresent { // The statement would succeed without its locks.
-				r.deliveryError = err
-			}
-			return err
-		}
-		locking.isAnalyzed = true
-	}
-	keyQuery := locking.keyQuery
-	if keyQuery == nil {
+	if err := r.analyzeLocking(locking, sql); err != nil || locking.keyQuery == nil {
 		if locking.clause.isPresent {
-			r.deliveryError = query.NewError(query.ClassInvalid, "FOR UPDATE needs a table in the FROM clause: it cannot lock through a view or subquery")
+			r.deliveryError = err
 		}
-		return nil
+		return err
 	}
 	// The statement itself must receive the same parameters and random values.
-	parameters, environment := r.binder, s.host.environmentSource
+	keyQuery, parameters, environment := locking.keyQuery, r.binder, s.host.environmentSource
 	defer func() { s.host.environmentSource = environment }()
 	defer keyQuery.Reset()
 	if err := parameters.bind(keyQuery); err != nil {
@@ -167,16 +214,11 @@ func (r *scriptRun) selectKeys(locking *lockingState, sql string, maxKeyCount in
 		if row == nil {
 			return err
 		}
-		start := len(row) - locking.keyColumnCount
-		for _, length := range locking.keyLengths {
-			key := hashTableName(keyQuery.columns[start].Table)
-			for _, value := range row[start : start+length] {
-				key = hashKeyValue(key, value)
+		for _, source := range slices.Backward(locking.sources) {
+			values := row[len(row)-source.columnCount:]
+			if row = row[:len(row)-source.columnCount]; values[0].Kind() != query.KindNull { // An outer join may have found no row.
+				s.statementRows = append(s.statementRows, source.getRowKey(values))
 			}
-			if row[start].Kind() != query.KindNull { // An outer join may have found no row.
-				s.statementRows = append(s.statementRows, key)
-			}
-			start += length
 		}
 	}
 	return nil

@@ -11,17 +11,45 @@ import (
 	"quorate/internal/sql/syntax"
 )
 
+// lockStrength is the kind of a locking clause, with the meaning that it has in PostgreSQL.
+type lockStrength uint8
+
+const (
+	strengthKeyShare lockStrength = iota
+	strengthShare
+	strengthNoKeyUpdate
+	strengthUpdate
+)
+
+var strengthsByKeywords = map[string]lockStrength{
+	"FOR UPDATE": strengthUpdate, "FOR NO KEY UPDATE": strengthNoKeyUpdate, "FOR SHARE": strengthShare, "FOR KEY SHARE": strengthKeyShare,
+}
+
+// WaitPolicy says what a statement does if another transaction holds a lock that it needs.
+type WaitPolicy uint8
+
+// The policies.
+const (
+	PolicyWait WaitPolicy = iota
+	PolicySkipLocked
+	PolicyNoWait
+)
+
 // lockingClause is FOR UPDATE or one of its variants, which SQLite does not have.
 type lockingClause struct {
 	isPresent bool
-	mode      rowlock.Mode
+	strength  lockStrength
+	policy    WaitPolicy
 	// tables holds the lower-case names after OF.
 	tables []string
 }
 
-var modesByStrength = map[string]rowlock.Mode{
-	"FOR UPDATE": rowlock.ModeExclusive, "FOR NO KEY UPDATE": rowlock.ModeExclusive,
-	"FOR SHARE": rowlock.ModeAdvisory, "FOR KEY SHARE": rowlock.ModeAdvisory,
+// getSerializableMode returns the mode for a RowLocker. The commit validates a query, so it needs no shared lock.
+func (c *lockingClause) getSerializableMode() rowlock.Mode {
+	if c.strength < strengthNoKeyUpdate {
+		return rowlock.ModeAdvisory
+	}
+	return [...]rowlock.Mode{PolicyWait: rowlock.ModeExclusive, PolicySkipLocked: rowlock.ModeSkipLocked, PolicyNoWait: rowlock.ModeNoWait}[c.policy]
 }
 
 // parseQuery parses the first statement of text, and also returns its summary. The tree is nil
@@ -69,12 +97,11 @@ func compileStatement(script *sqlite.Script, offset int, text, replacement strin
 
 // parseLockingClause returns the zero value unless tokens are a valid clause.
 func parseLockingClause(tokens []syntax.Token) (clause lockingClause) {
-	exclusiveMode := rowlock.ModeExclusive
 	switch count := len(tokens); {
 	case count > 1 && tokens[count-1].Is("NOWAIT"):
-		tokens, exclusiveMode = tokens[:count-1], rowlock.ModeNoWait
+		tokens, clause.policy = tokens[:count-1], PolicyNoWait
 	case count > 2 && tokens[count-2].Is("SKIP") && tokens[count-1].Is("LOCKED"):
-		tokens, exclusiveMode = tokens[:count-2], rowlock.ModeSkipLocked
+		tokens, clause.policy = tokens[:count-2], PolicySkipLocked
 	}
 	if index := slices.IndexFunc(tokens, func(token syntax.Token) bool { return token.Is("OF") }); index >= 0 {
 		for _, name := range tokens[index+1:] {
@@ -86,9 +113,6 @@ func parseLockingClause(tokens []syntax.Token) (clause lockingClause) {
 	for index, token := range tokens {
 		keywords[index] = strings.ToUpper(token.Text)
 	}
-	clause.mode, clause.isPresent = modesByStrength[strings.Join(keywords, " ")]
-	if clause.mode == rowlock.ModeExclusive {
-		clause.mode = exclusiveMode
-	}
+	clause.strength, clause.isPresent = strengthsByKeywords[strings.Join(keywords, " ")]
 	return clause
 }

@@ -1,11 +1,10 @@
 package session
 
 import (
-	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"quorate/internal/query"
 	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
@@ -23,6 +22,8 @@ type LockRequest struct {
 	Mode rowlock.Mode
 	// Fingerprint is 0 unless the request follows RowLocker.TracksQuery.
 	Fingerprint uint64
+	// IsTable marks LOCK TABLE. FailsIfLocked is its NOWAIT.
+	IsTable, FailsIfLocked bool
 }
 
 // RowLocker locks rows for the transaction of a Session.
@@ -35,7 +36,7 @@ type RowLocker interface {
 }
 
 // resetKeys empties keys, and frees the memory that a large statement has used.
-func resetKeys(keys []rowlock.Key) []rowlock.Key {
+func resetKeys[Key any](keys []Key) []Key {
 	const maxRetainedKeyCount = 16384
 	if cap(keys) > maxRetainedKeyCount {
 		return nil
@@ -45,22 +46,8 @@ func resetKeys(keys []rowlock.Key) []rowlock.Key {
 
 // ClearChangedRows empties ChangedRows.
 func (s *Session) ClearChangedRows() {
-	s.ChangedRows = rowlock.ChangeSet{Keys: resetKeys(s.ChangedRows.Keys)}
-}
-
-func hashKeyValue(key rowlock.Key, value query.Value) rowlock.Key {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	var bits uint64
-	switch value.Kind() {
-	case query.KindInteger:
-		bits = uint64(value.Integer())
-	case query.KindReal:
-		bits = math.Float64bits(value.Real())
-	default:
-		bits = xxh3.Hash(value.Bytes())
-	}
-	mixed := (key ^ rowlock.Key(bits)) * oddMultiplier
-	return key&rowlock.TableMask | (mixed^mixed>>32)&^rowlock.TableMask
+	s.ChangedRows = rowlock.ChangeSet{Keys: resetKeys(s.ChangedRows.Keys), Others: resetKeys(s.ChangedRows.Others)}
+	s.locks = lockCollection{firstRowValues: s.locks.firstRowValues[:0]}
 }
 
 func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashString(table)) }
@@ -68,22 +55,27 @@ func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashStrin
 // lockKeyRecorder fills Session.ChangedRows and Session.statementRows. A rollback to a savepoint removes no key.
 type lockKeyRecorder struct{ session *Session }
 
-// RecordChange implements rowchange.Consumer. It ignores an inserted row, which no other transaction can have
-// locked, and the internal rows that unrelated writes share.
+// RecordChange implements rowchange.Consumer. An inserted row needs no lock of its own, because no other
+// transaction can have seen it. Neither do the internal rows that unrelated writes share.
 func (l lockKeyRecorder) RecordChange(change *rowchange.Change) {
 	s := l.session
 	if shadow, isShadow := s.shadowTables[change.Table.Name]; isShadow {
-		s.transaction.hasChangedVirtualTable = true
+		if s.transaction.hasChangedVirtualTable = true; s.changeLog != nil {
+			s.changeLog.MarkIncomplete()
+		}
 		s.recordChangedVirtualRow(shadow, change)
 		return
 	}
-	if change.Operation == sqlite.ActionInsert || change.Table.Name == rowid.SequenceTable {
+	if change.Table.Name == rowid.SequenceTable {
 		return
 	}
-	key := rowlock.Key(change.Table.NameHash)
-	for index := range change.CountKeyValues() {
-		key = hashKeyValue(key, change.GetKeyValue(rowchange.Old, index))
+	if s.RecordsValueKeys {
+		s.recordValueKeys(change)
 	}
+	if change.Operation == sqlite.ActionInsert {
+		return
+	}
+	key := change.GetRowLockKey()
 	s.ChangedRows.AddKey(key)
 	if s.Locker == nil {
 		return
@@ -116,10 +108,18 @@ func (r *scriptRun) lockReturnedRows(statement *preparedStatement) error {
 func (r *scriptRun) lockSelectedRows(statement *preparedStatement, sql string) error {
 	s, locking := r.session, &statement.locking
 	s.statementRows, s.lastRtreeDeletion = resetKeys(s.statementRows), rtreeDeletion{}
+	if s.ForgetGeneratedRowid(); s.isLoggingChanges() && slices.ContainsFunc(statement.writes, func(write tableWrite) bool { return write.table == rowid.SequenceTable }) {
+		s.changeLog.MarkIncomplete()
+	}
+	s.addWritableTables(statement)
+	if s.collectsLocks(statement) {
+		r.lockingBinder = r.binder
+		return r.analyzeLocking(locking, sql)
+	}
 	if s.Locker == nil || statement.traits != 0 {
 		return nil
 	}
-	request, maxKeyCount := LockRequest{Mode: locking.clause.mode}, rowlock.MaxOwnerLockCount
+	request, maxKeyCount := LockRequest{Mode: locking.clause.getSerializableMode()}, rowlock.MaxOwnerLockCount
 	if !locking.clause.isPresent {
 		if locking.fingerprint == 0 {
 			locking.fingerprint = xxh3.Hash(syntax.AppendNormalized(nil, sql))

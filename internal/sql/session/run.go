@@ -56,6 +56,10 @@ type scriptRun struct {
 	isInsideBegin bool
 	// isLowered marks the steps of a statement of a PostgreSQL database.
 	isLowered bool
+	// isApplication marks the statements of Session.ApplyChanges, which together stand for one.
+	isApplication bool
+	// lockingBinder is binder before it has bound a statement for which Session.collectsLocks is true.
+	lockingBinder binder
 	// reportsCounters gives outcome the final counters even if the last statement is a query.
 	reportsCounters bool
 	outcome         query.Outcome
@@ -124,7 +128,9 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if err := r.lockSelectedRows(statement, sql); err != nil || r.deliveryError != nil {
 		return err
 	}
-	s.Moves.StartStatement()
+	if !r.isApplication {
+		s.Moves.StartStatement()
+	}
 	s.lastRunTraits |= statement.traits
 	s.transaction.traits |= statement.traits
 	s.transaction.unusedPragma = statement.scopedPragma
@@ -219,6 +225,9 @@ func (r *scriptRun) executeStatement(statement *preparedStatement) error {
 }
 
 func (r *scriptRun) deliverRows(statement *preparedStatement) error {
+	if r.session.collectsLocks(statement) {
+		return r.deliverLockedRows(statement)
+	}
 	row, err := statement.Step()
 	if err == nil { // The first step makes all changes.
 		err = r.session.finishRangeCheck(statement)

@@ -87,6 +87,10 @@ type Session struct {
 	IsShared bool
 	// Locker may be nil. It needs Config.RecordsChangedRows.
 	Locker RowLocker
+	// IsLocked, if set, reports whether another transaction holds a lock. Locking clauses then only add to ChangedRows.
+	IsLocked func(rowlock.Request) bool
+	// RecordsValueKeys adds to ChangedRows the written tables, the changed values of unique keys, and the parents of rows.
+	RecordsValueKeys bool
 	// ChangedRows holds the rows that were updated or deleted since Begin.
 	ChangedRows rowlock.ChangeSet
 	// Moves holds the moves since Begin, before which the caller may set Moves.Tables.
@@ -105,6 +109,9 @@ type Session struct {
 	isJournalOff  bool
 	transaction   transactionState
 	lastRunTraits Traits
+	locks         lockCollection
+	changeLog     *rowchange.Log
+	application   rowApplication
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key
 	// statementRowDepth is the rowchange.Change.GetDepth of statementRows, if a write has added any.
@@ -170,7 +177,11 @@ func Open(config Config) (*Session, error) {
 	var chooseRowid func(table string, candidate int64) int64
 	if s.choosesRowids = config.ChooseRowid != nil; s.choosesRowids {
 		chooseRowid = func(table string, candidate int64) int64 {
-			chosen := config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), s.host.loggedRowids.ReadRowid(table))
+			logged := s.takeLoggedRowid(table)
+			chosen := config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), logged)
+			if logged != 0 && s.application.layout != nil && s.application.hasHiddenRowids {
+				chosen = logged
+			}
 			s.Moves.RecordGeneratedRowid(table, chosen)
 			return chosen
 		}

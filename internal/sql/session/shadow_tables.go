@@ -22,7 +22,7 @@ type rtreeDeletion struct {
 // An R-Tree runs DELETE for a changed row, and REPLACE for a neighbor that only moves to another node.
 func (s *Session) recordChangedVirtualRow(shadow shadowTable, change *rowchange.Change) {
 	getKey := func(rowid int64) rowlock.Key {
-		return hashKeyValue(hashTableName(shadow.virtualTable), query.NewInteger(rowid))
+		return rowchange.ExtendRowKey(hashTableName(shadow.virtualTable), query.NewInteger(rowid))
 	}
 	switch isInsertion := change.Operation == sqlite.ActionInsert; {
 	case (shadow.suffix == "_content" || shadow.suffix == "_docsize") && !isInsertion:

@@ -34,5 +34,8 @@ func (s *Session) Resume(suspended *SuspendedTransaction) {
 	s.SetCounters(suspended.counters)
 }
 
+// SetCounters replaces the counters with which the transaction continues.
+func (t *SuspendedTransaction) SetCounters(counters sqlite.Counters) { t.counters = counters }
+
 // ChangedRows returns the rows that the transaction has updated or deleted.
 func (t *SuspendedTransaction) ChangedRows() []rowlock.Key { return t.changedRows.Keys }

@@ -110,6 +110,7 @@ type Conn struct {
 	observers  rowObservers
 	failedRow  failedRowWatch
 	tracker    readTracker
+	isLocked   func(arguments []query.Value) bool
 	keyColumns map[string][]KeyColumn
 	// rowidContext is the sqlite3_context that each patched program copies.
 	rowidContext string
@@ -181,6 +182,9 @@ func (c *Conn) start() (err error) {
 		return err
 	}
 	if err := c.replaceRandomFunctions(); err != nil {
+		return err
+	}
+	if err := c.registerLockFunction(); err != nil {
 		return err
 	}
 	if err := c.registerFunctions(); err != nil {

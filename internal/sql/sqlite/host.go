@@ -117,6 +117,10 @@ func (i *imports) Xgo_func(context, userData, argumentCount, arguments int32) {
 		i.callScalar(context, userData, argumentCount, arguments)
 		return
 	}
+	if userData == lockFunctionUserData {
+		i.testLock(context, argumentCount, arguments)
+		return
+	}
 	if userData == rowidFunctionUserData {
 		i.chooseRowid(context, arguments)
 		return

@@ -59,6 +59,7 @@ const (
 	classLoop
 	classTrigger
 	classCondition
+	classNullTest
 	classAddition
 	classHalt
 )
@@ -70,7 +71,7 @@ var opcodeNamesByClass = map[instructionClass]string{
 	classLoop:      "Next Prev VNext SorterNext Yield RowSetTest RowSetRead",
 	classTrigger:   "Program",
 	classCondition: "Eq Ne Lt Le Gt Ge If IfNot NotNull IsType FkCounter FkIfZero",
-	classAddition:  "Add Subtract", classHalt: "Halt",
+	classNullTest:  "IsNull", classAddition: "Add Subtract", classHalt: "Halt",
 }
 
 // instructionClasses is indexed by opcode. The first Conn that needs it fills it.
@@ -147,6 +148,7 @@ func (c *Conn) analyzeProgram(statement int32) programFacts {
 			})
 		}
 	}
+	hasReadColumn := false
 	for address := program; address < end; address += instructionBytes {
 		switch class := classes[m.bytes[address]]; class {
 		case classOpenVirtual:
@@ -159,9 +161,16 @@ func (c *Conn) analyzeProgram(statement int32) programFacts {
 			facts.shape |= ShapeReadsOtherRows
 		case classCondition:
 			facts.shape |= ShapeHasCondition
+		case classNullTest: // One before the first column tests the key of the search.
+			if hasReadColumn {
+				facts.shape |= ShapeHasCondition
+			}
 		case classAddition:
 			facts.shape |= ShapeAdds
 		case classClose, classColumn, classLookup, classSearch:
+			if hasReadColumn = hasReadColumn || class == classColumn; hasReadColumn && (class == classLookup || class == classSearch) {
+				facts.shape |= ShapeHasCondition
+			}
 			failsAtMatch := address+instructionBytes < end && classes[m.bytes[address+instructionBytes]] == classHalt
 			for index := range cursors {
 				if cursors[index].number == m.readInt32(address+p1Offset) {

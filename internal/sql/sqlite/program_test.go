@@ -25,8 +25,10 @@ func TestProgramAnalysisFindsTheShapeAndTheColumns(t *testing.T) {
 		"UPDATE child SET amount = amount - 1 WHERE a = ? AND b = ?":                      target | ShapeAdds,
 		"UPDATE child SET amount = amount - 1 WHERE a = ?":                                target | loop | ShapeAdds,
 		"UPDATE parent SET total = total + 1 WHERE id = ? AND total = ?":                  target | condition | ShapeAdds,
+		"UPDATE parent SET total = total + 1 WHERE id = ? AND stock IS NOT NULL":          target | condition | ShapeAdds,
+		"UPDATE parent SET total = total + 1 WHERE id = ? AND stock IN (1, 2, 3)":         target | condition | ShapeAdds,
 		"UPDATE parent SET stock = stock - 1 WHERE id = ?":                                target | condition | ShapeAdds,
-		"UPDATE parent SET total = (SELECT amount FROM child WHERE rowid = 1) WHERE id=1": target | others,
+		"UPDATE parent SET total = (SELECT amount FROM child WHERE rowid = 1) WHERE id=1": target | others | condition,
 		"SELECT word FROM words":                                                          ShapeHasHiddenInput | others | loop,
 		"SELECT value FROM json_each('[]')":                                               loop,
 	} {

@@ -110,7 +110,7 @@ func (p *connectionPool) newConnection() *pooledConnection {
 func (p *connectionPool) release(connection *pooledConnection) {
 	connection.claims, connection.idleSince = nil, time.Now()
 	if connection.Session != nil {
-		connection.Session.Locker = nil
+		connection.Session.Locker, connection.Session.IsLocked = nil, nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

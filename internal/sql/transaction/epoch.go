@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -39,6 +40,12 @@ type epoch struct {
 	allocator    *rowid.Allocator
 	wake         chan struct{}
 
+	// startSequence identifies the last version before the epoch. previousLeadershipID is from lockLeadershipKey, or 0.
+	startSequence, previousLeadershipID uint64
+	// hasInheritedRecord is set until the first batch has replaced that record. Only the executor accesses it.
+	hasInheritedRecord                    bool
+	tracksValues, hasReadCommittedHolders atomic.Bool
+
 	mutex       sync.Mutex
 	ceilings    map[rowid.TableID]*ceiling
 	lockOrigins map[string]lockOrigin
@@ -63,6 +70,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 	if isRestored {
 		e.leadershipID = previous.leadershipID
 	}
+	m.inheritLocks(e)
 	m.pauseForHolders(e, !isRestored)
 	inherited := decodeCeilings(started.JobRecords)
 	for table, value := range inherited {
@@ -70,7 +78,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 	}
 	encoded, _ := started.JobRecords.FindValue(revocationsKey)
 	expiry := time.AfterFunc(m.GetResumptionTimeout(), e.allocator.StartEpoch(inherited, rowid.DecodeRevocations(encoded)))
-	started.BeforeSeal = e.writeNewRevocations
+	started.BeforeSeal = e.completeBatch
 	m.epoch.Store(e)
 	go func() {
 		e.maintainCeilings()
@@ -167,7 +175,7 @@ func (e *epoch) storeCeilings() {
 		for table, c := range e.ceilings {
 			requested[table] = c.requested
 		}
-		records := head.JobRecords().WithValue(lockOriginsKey, e.encodeLockOriginsLocked())
+		records := e.addLockLeadership(head.JobRecords()).WithValue(lockOriginsKey, e.encodeLockOriginsLocked())
 		e.mutex.Unlock()
 		return head.SetJobRecords(e.addRevocations(records.WithValue(ceilingsKey, encodeCeilings(requested))))
 	})

@@ -12,21 +12,28 @@ import (
 // close that for a new term before this leader learns of it. A waiter that got the row then would be a second holder.
 const keptLockDuration = 250 * time.Millisecond
 
+// keptLocks holds the locks of an ended transaction, which are valid during epoch.
+type keptLocks struct {
+	owner *rowlock.Owner
+	epoch *epoch
+}
+
 // releaseLocksLocked follows the end of t. outcome is nil if it has written and committed.
 func (t *Transaction) releaseLocksLocked(outcome error) {
 	m, c := t.manager, &t.claims
 	switch {
 	case outcome == nil:
-		m.database.RowLocks.Release(&c.owner, m.database.Store.Sequence()-1)
+		m.database.RowLocks.Release(c.owner, m.database.Store.Sequence()-1)
 	case c.epoch == nil || !c.hasExclusiveLocks || t.isEndedByOrigin || !mayResumeAfter(outcome):
-		m.database.RowLocks.Release(&c.owner, 0)
+		m.database.RowLocks.Release(c.owner, 0)
 	default:
-		if earlier, found := m.keptLocks.Swap(t.id, &c.owner); found {
-			m.database.RowLocks.Release(earlier.(*rowlock.Owner), 0)
+		kept := &keptLocks{c.owner, c.epoch}
+		if earlier, found := m.keptLocks.Swap(t.id, kept); found {
+			m.database.RowLocks.Release(earlier.(*keptLocks).owner, 0)
 		}
 		time.AfterFunc(keptLockDuration, func() {
-			if m.keptLocks.CompareAndDelete(t.id, &c.owner) {
-				m.database.RowLocks.Release(&c.owner, 0)
+			if m.keptLocks.CompareAndDelete(t.id, kept) {
+				m.database.RowLocks.Release(kept.owner, 0)
 			}
 		})
 	}
@@ -37,9 +44,18 @@ func mayResumeAfter(failure error) bool {
 	return class == query.ClassUnavailable || class == query.ClassCanceled || class == query.ClassOutcomeUnknown
 }
 
-// releaseKeptLocks precedes a resumption of the transaction id on this node.
-func (m *Manager) releaseKeptLocks(id rowid.WriteID) {
-	if owner, found := m.keptLocks.LoadAndDelete(id); found {
-		m.database.RowLocks.Release(owner.(*rowlock.Owner), 0)
+// takeKeptLocks precedes a resumption of t on this node, and reports whether t has received the locks of its earlier
+// instance. A serializable transaction takes its locks again instead, so that it does not keep unneeded ones.
+func (t *Transaction) takeKeptLocks() bool {
+	value, found := t.manager.keptLocks.LoadAndDelete(rowid.WriteID(t.log.Environment.Seed))
+	if !found {
+		return false
 	}
+	kept := value.(*keptLocks)
+	if kept.epoch != t.readCommitted.epoch {
+		t.manager.database.RowLocks.Release(kept.owner, 0)
+		return false
+	}
+	t.claims.owner = kept.owner
+	return true
 }

@@ -88,7 +88,6 @@ func (m *Manager) takeOver(ctx context.Context, id rowid.WriteID, current *epoch
 			return nil, database.NewCanceledError(ctx.Err())
 		}
 	}
-	m.releaseKeptLocks(id)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	kept := m.kept[id]

@@ -50,7 +50,7 @@ type claims struct {
 	firstDefinitionVersion, definitionVersion uint64
 
 	rowids  *rowid.Reservation
-	owner   rowlock.Owner
+	owner   *rowlock.Owner
 	queries []trackedQuery
 }
 
@@ -110,6 +110,11 @@ func (c *claims) TracksQuery(fingerprint uint64) bool {
 func (c *claims) LockRows(request session.LockRequest) error {
 	pending := &c.pending
 	*pending = pendingRequest{requests: pending.requests[:0], mode: request.Mode, queryIndex: -1}
+	if request.IsTable {
+		if err := c.manager.trackValues(c.ctx, c.manager.epoch.Load()); err != nil {
+			return err
+		}
+	}
 	if request.Fingerprint != 0 {
 		pending.queryIndex = c.findQuery(request.Fingerprint)
 		tracked := &c.queries[pending.queryIndex]
@@ -132,7 +137,10 @@ func (c *claims) LockRows(request session.LockRequest) error {
 	for _, key := range request.Keys {
 		pending.requests = append(pending.requests, rowlock.Request{Key: key, Mode: request.Mode})
 	}
-	grant, isGranted, err := c.manager.database.RowLocks.TryAcquire(&c.owner, pending.requests)
+	grant, isGranted, err := c.manager.database.RowLocks.TryAcquire(c.owner, pending.requests)
+	if err == nil && !isGranted && request.FailsIfLocked {
+		return rowlock.ErrNoWait
+	}
 	if err != nil || !isGranted {
 		return cmp.Or(err, errMustWait)
 	}
@@ -178,7 +186,7 @@ func (c *claims) completeRequest() (err error) {
 		for index, request := range pending.requests {
 			keys[index] = request.Key
 		}
-		pending.grant, err = c.manager.database.LockRows(c.ctx, &c.owner, keys, pending.mode)
+		pending.grant, err = c.manager.database.LockRows(c.ctx, c.owner, keys, pending.mode)
 		if pending.queryIndex >= 0 && pending.grant.HasWaited {
 			c.queries[pending.queryIndex].hasWaited = true
 		}

@@ -1,4 +1,3 @@
-// Package transaction runs interactive transactions on private copies of a database's versions.
 package transaction
 
 import (
@@ -37,7 +36,7 @@ type Manager struct {
 	options   Options
 	predictor lockPredictor
 	epoch     atomic.Pointer[epoch]
-	// keptLocks maps the rowid.WriteID of an ended transaction to its *rowlock.Owner. See keptLockDuration.
+	// keptLocks maps the rowid.WriteID of an ended transaction to its keptLocks. See keptLockDuration.
 	keptLocks   sync.Map
 	connections *connectionPool
 	admission   admissionQueue

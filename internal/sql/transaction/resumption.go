@@ -36,7 +36,7 @@ func (t *Transaction) ExportLog() string {
 	if !t.options.IsResumable {
 		return ""
 	}
-	return codec.AliasString(encodeLog(&t.log, logOrigin{t.claims.epoch.leadershipID, t.claims.firstDefinitionVersion}))
+	return codec.AliasString(encodeLog(&t.log, logOrigin{t.claims.epoch.leadershipID, t.claims.firstDefinitionVersion, t.options.Isolation}))
 }
 
 // AppendObservation implements service.LoggedTransaction.
@@ -44,7 +44,7 @@ func (t *Transaction) AppendObservation(buffer []byte) (_ []byte, isResumable bo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.options.IsResumable && t.hasLoggedLastRun {
-		buffer = appendObservation(buffer, &t.log.Observations[len(t.log.Observations)-1])
+		buffer = appendObservation(buffer, &t.log.Observations[len(t.log.Observations)-1], t.options.Isolation)
 	}
 	t.hasLoggedLastRun = false // The next call may be refused before it reaches t.
 	return buffer, t.options.IsResumable
@@ -69,33 +69,46 @@ func (t *Transaction) Suspend() {
 	}
 }
 
+// importedLog is the argument of resumeLocked.
+type importedLog struct {
+	origin       logOrigin
+	encodedBytes int
+	// areLocksKept says that the transaction has the locks of its earlier instance on this leader.
+	areLocksKept bool
+}
+
 // importLog precedes the registration of a resumed transaction.
-func (t *Transaction) importLog(encoded string) error {
-	origin, err := decodeLog([]byte(encoded), &t.log)
-	if err != nil {
-		return err
+func (t *Transaction) importLog(encoded string) (imported importedLog, err error) {
+	if imported.origin, err = decodeLog([]byte(encoded), &t.log); err != nil {
+		return imported, err
 	}
-	t.claims.firstDefinitionVersion = origin.definitionVersion
-	if !t.options.ReadOnly {
-		t.claims.owner.IsRelocking = true
-		t.deferredQueries = findQueriesWithoutLocks(t.log.Request.Statements)
+	if imported.origin.isolation != t.options.Isolation {
+		return imported, query.NewError(query.ClassInvalid, "the log of a transaction has isolation level %d, expected %d", imported.origin.isolation, t.options.Isolation)
 	}
+	t.claims.firstDefinitionVersion = imported.origin.definitionVersion
+	t.importEntries()
 	reserved, err := t.manager.takeOver(t.claims.ctx, t.log.Environment.Seed, t.claims.epoch)
 	if err != nil {
-		return err
+		return imported, err
 	}
 	if t.claims.restoresRowids = reserved == nil; reserved != nil {
 		t.claims.rowids = reserved
 	}
-	return nil
+	imported.encodedBytes, imported.areLocksKept = len(encoded), t.takeKeptLocks()
+	if !t.options.ReadOnly {
+		t.claims.owner.IsRelocking = true
+		t.deferredQueries = findQueriesWithoutLocks(&t.log)
+	}
+	return imported, nil
 }
 
 // findQueriesWithoutLocks returns the indexes of the statements that change nothing and take no exclusive lock.
-func findQueriesWithoutLocks(statements []query.Statement) map[int]bool {
-	indexes := map[int]bool{}
+func findQueriesWithoutLocks(log *writer.Command) map[int]bool {
+	indexes, statements := map[int]bool{}, log.Request.Statements
 	for index := range statements {
 		analysis := syntax.GetAnalysis(&statements[index])
-		if analysis.Verb == query.VerbSelect && !analysis.HasManyStatements && !syntax.SQLite.Summarize(statements[index].SQL).LocksRows {
+		isQuery := analysis.Verb == query.VerbSelect && !analysis.HasManyStatements && !analysis.MayWrite
+		if isQuery && log.Observations[index].Repetition == writer.RepeatStatement && !syntax.SQLite.Summarize(statements[index].SQL).LocksRows {
 			indexes[index] = true
 		}
 	}
@@ -142,20 +155,23 @@ func (l *earlyLocker) LockRows(request session.LockRequest) error {
 
 // resumeLocked first runs the imported log to reserve its rowids. It runs the log again to lock its other rows,
 // and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
-func (t *Transaction) resumeLocked(encodedBytes int) error {
+func (t *Transaction) resumeLocked(imported importedLog) error {
+	if err := t.restoreLocksLocked(imported.origin, imported.areLocksKept); err != nil {
+		return err
+	}
 	if err := t.attachLatestLocked(t.newEarlyLocker()); err != nil {
 		return err
 	}
-	if err := t.reserveLogBytes(int64(encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
+	if err := t.reserveLogBytes(int64(imported.encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
 		return err
 	}
 	if t.claims.restoresRowids = false; t.claims.hasLostRowid {
 		return errRowidLost
 	}
-	if t.options.ReadOnly {
+	defer func() { t.claims.owner.IsRelocking = false }()
+	if t.options.ReadOnly || t.readCommitted.isActive {
 		return nil
 	}
-	defer func() { t.claims.owner.IsRelocking = false }()
 	if err := t.relockRowsLocked(); err != nil || len(t.deferredQueries) == 0 {
 		return err
 	}

@@ -3,16 +3,17 @@ package transaction
 import (
 	"context"
 	"errors"
-	"time"
+	"math/rand/v2"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
 
-// loggedStatementBytes estimates the memory of a logged statement besides its encoding.
-const loggedStatementBytes = 128
+// loggedStatementBytes estimates the memory of a logged statement besides its encoding, and loggedLockBytes that of a logged lock.
+const loggedStatementBytes, loggedLockBytes = 128, 16
 
 // protectedResults withholds the rows of a statement until the keys that it has generated are protected.
 // A write with RETURNING makes all its changes before its first row.
@@ -38,6 +39,22 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 	}
 	defer t.unlockAfterCall()
 	t.claims.owner.Timeout, t.claims.skipsAdvisoryLocks = statement.LockTimeout, false
+	if t.options.Isolation == service.IsolationReadCommitted && statement.LockTimeout <= 0 {
+		t.claims.owner.Timeout = unlimitedLockTimeout
+	}
+	if t.readCommitted.isActive {
+		err := t.runReadCommittedLocked(statement, results)
+		if errors.Is(err, errNeedsSerializable) {
+			err = t.continueAsSerializableLocked()
+		}
+		if err != nil || t.readCommitted.isActive {
+			return explainDeadlock(err, statement)
+		}
+	}
+	return explainDeadlock(t.runSerializableLocked(statement, results), statement)
+}
+
+func (t *Transaction) runSerializableLocked(statement *query.Statement, results query.ResultWriter) error {
 	for { // Each repetition has locked a further row.
 		if err := t.connectLocked(); err != nil {
 			return err
@@ -57,14 +74,11 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 }
 
 func (t *Transaction) runLocked(statement *query.Statement, results query.ResultWriter) (query.Outcome, error) {
-	connection, environment := t.connection.Session, t.log.Environment
-	environment.UnixMilliseconds, environment.Ordinal = time.Now().UnixMilli(), len(t.log.Observations)
+	connection, environment := t.connection.Session, t.newEnvironment(statement)
+	environment.Ordinal = len(t.log.Observations)
 	isLogged := !t.options.ReadOnly || t.options.IsResumable
 	if !isLogged { // Nothing is logged, so the ordinal does not advance.
-		environment = session.NewEnvironment(time.Now())
-	}
-	if !statement.EnforcesTypes { // SQLite's dialect has the time of the statement, and PostgreSQL's that of the transaction.
-		environment.UnixMilliseconds = t.log.Environment.UnixMilliseconds
+		environment.Ordinal = rand.Int()
 	}
 	connection.SetLimits(t.connection.GetLimits())
 	t.results = protectedResults{ResultWriter: results, claims: &t.claims}
@@ -101,7 +115,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 		t.discardCopyLocked()
 		return outcome, err
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
-		_ = t.endLocked(query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed"))
+		_ = t.endLocked(errStatementEndedTransaction)
 		return outcome, err
 	case !isLogged || isAbandoned && t.connection.digester.RowCount() == 0:
 		return outcome, err
@@ -129,7 +143,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 
 func (t *Transaction) appendToLog(statement *query.Statement, observed writer.Observation) error {
 	encoded := query.AppendStatement(make([]byte, 0, statement.EstimateBytes()), statement)
-	size := int64(len(encoded)) + observed.Rowids.EstimateBytes() + loggedStatementBytes
+	size := int64(len(encoded)) + observed.Rowids.EstimateBytes() + int64(len(observed.Changes)+len(observed.Locks)*loggedLockBytes) + loggedStatementBytes
 	if t.options.ReadOnly && t.logBytes+size > maxReadOnlyLogBytes {
 		t.discardLogLocked()
 		return nil

@@ -10,17 +10,19 @@ import (
 	"quorate/internal/service"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
 
 const typicalStatementCount = 4
 
-var errTransactionEnded = query.NewError(query.ClassInvalid, "the transaction has ended")
+var (
+	errTransactionEnded          = query.NewError(query.ClassInvalid, "the transaction has ended")
+	errStatementEndedTransaction = query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed")
+)
 
-// Transaction is an interactive transaction. Its statements run on a private copy of one version.
-// The writer repeats them on its newest version, and they take effect only if every result
-// is the one that the client saw. Only Rollback may be called concurrently with another method.
+// Transaction is an interactive transaction. Only Rollback may be called concurrently with another method.
 type Transaction struct {
 	manager *Manager
 	// id is the same in each resumption.
@@ -36,7 +38,8 @@ type Transaction struct {
 	connection *pooledConnection
 	suspended  database.SuspendedTransaction
 
-	claims claims
+	claims        claims
+	readCommitted readCommitted
 	// kept holds the rowids after a failure, unless isEndedByOrigin says that no resumption can follow.
 	kept            *keptRowids
 	isEndedByOrigin bool
@@ -66,7 +69,7 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 			return nil, err
 		}
 	}
-	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, origin: options.Origin, rowids: m.database.Rowids.NewReservation()}}
+	t := &Transaction{manager: m, options: options, claims: claims{manager: m, ctx: ctx, origin: options.Origin, owner: new(rowlock.Owner), rowids: m.database.Rowids.NewReservation()}}
 	t.log.Environment = session.NewEnvironment(time.Now().Add(-options.Age))
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.log.ReportsLastInsertID = options.ReportsLastInsertID
@@ -77,8 +80,15 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 			return nil, writer.ErrStopped
 		}
 	}
+	if options.Isolation == service.IsolationReadCommitted {
+		if err := t.startReadCommitted(); err != nil {
+			return nil, err
+		}
+	}
+	var imported importedLog
 	if t.options.ResumedLog = ""; options.ResumedLog != "" {
-		if err := t.importLog(options.ResumedLog); err != nil {
+		var err error
+		if imported, err = t.importLog(options.ResumedLog); err != nil {
 			return nil, err
 		}
 	}
@@ -92,7 +102,7 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t.idleTimer = time.AfterFunc(m.options.IdleTimeout, func() { t.abort(m.NewIdleError()) })
 	err := t.selectLatestVersionLocked()
 	if err == nil && options.ResumedLog != "" {
-		err = t.resumeLocked(len(options.ResumedLog))
+		err = t.resumeLocked(imported)
 	}
 	if err != nil {
 		return nil, t.endLocked(err)
@@ -115,6 +125,7 @@ func (t *Transaction) lockForCall(ctx context.Context) error {
 }
 
 func (t *Transaction) unlockAfterCall() {
+	t.readCommitted.isConfirmed = false
 	if t.endReason == nil {
 		t.disconnectLocked()
 		t.idleTimer.Reset(t.manager.options.IdleTimeout)
@@ -122,8 +133,11 @@ func (t *Transaction) unlockAfterCall() {
 	t.mutex.Unlock()
 }
 
-// endLocked releases the resources of an open transaction and returns reason.
+// endLocked releases the resources of the transaction, unless it has ended, and returns reason.
 func (t *Transaction) endLocked(reason error) error {
+	if t.endReason != nil {
+		return reason
+	}
 	t.closeLocked(reason)
 	t.base.release()
 	t.releaseClaimsLocked(reason)
@@ -193,6 +207,11 @@ func (t *Transaction) Describe(ctx context.Context, statement *query.Statement) 
 }
 
 func (t *Transaction) describeLocked(statement *query.Statement) (*query.Description, error) {
+	if t.readCommitted.isActive && t.base.schemaVersion != t.manager.database.Catalog().SchemaVersion() {
+		if err := t.moveToLatestLocked(); err != nil {
+			return nil, err
+		}
+	}
 	if err := t.connectLocked(); err != nil {
 		return nil, err
 	}
@@ -214,7 +233,9 @@ func (t *Transaction) HasWritten() bool {
 // recordTraitsLocked follows a change of the attached private copy that is in the log.
 func (t *Transaction) recordTraitsLocked() {
 	connection := t.connection.Session
-	t.hasWritten, t.isStateful = connection.TransactionTraits()&session.TraitWrites != 0, connection.TransactionTraits()&session.TraitStateful != 0
+	// At read committed, a statement that only draws from a sequence leaves no change to apply.
+	hadWritten := t.hasWritten && t.options.Isolation == service.IsolationReadCommitted
+	t.hasWritten, t.isStateful = hadWritten || connection.TransactionTraits()&session.TraitWrites != 0, connection.TransactionTraits()&session.TraitStateful != 0
 	t.log.DependsOnPageNumbers = connection.HasReadNewRootPages()
 }
 
@@ -242,7 +263,7 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	log := t.log
 	t.closeLocked(errTransactionEnded)
 	t.unlockAfterCall()
-	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, &t.claims.owner
+	log.Request.IdempotencyKey, log.LockOwner = idempotencyKey, t.claims.owner
 	log.Request.RetrySinceIndex = service.GetRetrySinceIndex(ctx)
 	_, err := t.manager.jobs.Execute(ctx, &log)
 	t.mutex.Lock()

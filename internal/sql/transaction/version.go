@@ -88,6 +88,10 @@ func (t *Transaction) getLocker() session.RowLocker {
 func (t *Transaction) configureSessionLocked(locker session.RowLocker) {
 	connection := t.connection
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, locker
+	connection.Session.IsLocked, connection.Session.RecordsValueKeys = nil, false
+	if connection.Session.ChangeLog() != nil {
+		connection.Session.StartChangeLog(0)
+	}
 	connection.Session.SetLimits(connection.GetLimits())
 }
 

@@ -14,7 +14,25 @@ import (
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
+)
+
+// Repetition says how a replay treats a logged statement. The constants travel between nodes and cannot change.
+type Repetition uint8
+
+// The kinds of repetition. All but the first belong to read committed.
+const (
+	// RepeatStatement runs the statement again, and compares its result.
+	RepeatStatement Repetition = iota
+	// RepeatIncrement is RepeatStatement for an update by key that holds only a commutative lock of its row.
+	RepeatIncrement
+	// RepeatInsertion applies Observation.Changes. The statement has read no row.
+	RepeatInsertion
+	// RepeatChanges applies Observation.Changes.
+	RepeatChanges
+	// RepeatSavepoint is RepeatStatement for SAVEPOINT, RELEASE or ROLLBACK TO, which usually is omitted.
+	RepeatSavepoint
 )
 
 // Observation is what the client of an interactive transaction saw of one statement.
@@ -27,6 +45,17 @@ type Observation struct {
 	// LastInsertID is 0 unless the client received it.
 	LastInsertID int64
 	Rowids       rowid.Log
+
+	Repetition Repetition
+	// The next four fields are set only at read committed. Ordinal replaces the index of the statement in
+	// session.Environment. Changes is a rowchange.Log, and Counters the state after it.
+	Ordinal  int
+	Changes  []byte
+	Counters sqlite.Counters
+	Locks    []rowlock.Request
+	// IsOmitted marks a statement that a replay skips, because it was rolled back or its savepoint is gone. It is derived
+	// from the later statements, and is not part of an exported log.
+	IsOmitted bool
 	// Input, which refers to Command.Base, lets the executor skip a query. It is not part of an exported log.
 	Input readset.Input
 }
@@ -41,6 +70,8 @@ type Command struct {
 	Base readset.Base
 	// Conflict, if set, is the result of a transaction whose idempotency key is unused.
 	Conflict error
+	// Epoch, if set, is the only one in which the command may run, because it relies on its locks.
+	Epoch *Epoch
 	// ReportsLastInsertID says that the client has received each Observation.LastInsertID, also a value of 0.
 	ReportsLastInsertID bool
 	// LockOwner holds the row locks of a transaction, whose commit may add to them. It is nil for a request.

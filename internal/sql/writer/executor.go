@@ -8,6 +8,7 @@ import (
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sequence"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
@@ -97,7 +98,9 @@ type executor struct {
 	statementRunner // Its session is opened on demand.
 	journal         *sqlite.TemporaryFile
 	policy          transactionPolicy
-	validation      readValidation
+	// isLocked is isLockedForRunningWrite, whose conversion would allocate for each write.
+	isLocked   func(rowlock.Request) bool
+	validation readValidation
 }
 
 func newExecutor(w *Writer) (e *executor, err error) {
@@ -108,6 +111,7 @@ func newExecutor(w *Writer) (e *executor, err error) {
 		journal: sqlite.NewTemporaryFile(w.database.TemporaryDirectory), sealedSequence: w.database.Store.Sequence(),
 	}
 	e.jobDatabase.executor, e.window.getWindow = e, w.options.GetBatchWindow
+	e.isLocked = e.isLockedForRunningWrite
 	e.live = livePages{writer: e.pages, state: &e.state, budget: w.options.GrowthBudget, changes: w.database.PageChanges, sealedSequence: &e.sealedSequence}
 	if e.live.redirection, err = w.database.LoadRedirection(e.pages, &e.state); err != nil {
 		return nil, err

@@ -104,7 +104,7 @@ func (h *Head) Run(command *Command, options RunOptions) (Outcome, error) {
 	running := &write{command: *command, isStep: true, locks: lockAttempt{owner: options.Rows.getOwner()}}
 	failure, _, err := e.runTransaction(running, &unit)
 	if failure == errRowLocked {
-		options.Rows.blocked.locks.keys = running.locks.keys
+		options.Rows.blocked.locks.refusal = running.locks.refusal
 	}
 	e.running = runningWrite{}
 	e.clearLongWrite()

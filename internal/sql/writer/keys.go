@@ -2,6 +2,7 @@ package writer
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
@@ -80,7 +81,7 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 	case previous == nil && request.RetrySinceIndex > 0 && !e.keys.HoldsKeysSince(request.RetrySinceIndex):
 		next.err = query.NewLateRetryError(request.RetrySinceIndex)
 	case previous == nil:
-		next.err = cmp.Or(e.checkSchemaVersion(&next.command), next.command.Conflict)
+		next.err = cmp.Or(e.checkSchemaVersion(&next.command), e.checkEpoch(&next.command), next.command.Conflict)
 		if next.err == nil {
 			return false, nil
 		}
@@ -93,6 +94,13 @@ func (e *executor) findAnswer(next *write) (isAnswered bool, err error) {
 		next.result.Records, next.result.firstChangesetNumber = previous.Results, previous.ChangesetNumber
 	}
 	return true, nil
+}
+
+func (e *executor) checkEpoch(command *Command) error {
+	if command.Epoch == nil || command.Epoch == e.epoch {
+		return nil
+	}
+	return context.Cause(command.Epoch.Context)
 }
 
 // storeKey follows the commit of the last transaction of executed.

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/zeebo/xxh3"
@@ -89,11 +90,21 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 	environment := command.Environment
 	for index := range command.Observations {
 		observed := &command.Observations[index]
+		if observed.IsOmitted {
+			continue
+		}
 		if filter != nil && filter.SkipsStatement(index) {
 			connection.ApplyCounters(&command.Request.Statements[index])
 			continue
 		}
-		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = index, observed.UnixMilliseconds, observed.Rowids
+		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = cmp.Or(observed.Ordinal, index), observed.UnixMilliseconds, observed.Rowids
+		if observed.Repetition == RepeatInsertion || observed.Repetition == RepeatChanges {
+			if err := connection.ApplyChanges(&command.Request.Statements[index], &environment, observed.Changes); err != nil {
+				return err
+			}
+			connection.SetCounters(observed.Counters)
+			continue
+		}
 		d.StartStatement(nil, observed.RowLimit)
 		outcome, err := connection.Run(&command.Request.Statements[index], &environment, d)
 		if err == nil {

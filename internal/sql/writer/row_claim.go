@@ -48,7 +48,7 @@ func (c *RowClaim) getOwner() *rowlock.Owner {
 	return c.blocked.locks.owner
 }
 
-// Wait locks the rows that the last attempt has changed. It must not run in a step.
+// Wait locks the rows that the last attempt has changed, or the other key that has blocked it. It must not run in a step.
 //
 // A write can need other locked rows at each attempt. It then gets priority over new lockers, for twice its longest wait.
 // Once its waits together have lasted for the lock timeout, it ignores the revocable locks, which must cause no failure.
@@ -63,7 +63,7 @@ func (c *RowClaim) Wait(ctx context.Context) error {
 	}
 	if c.waitCount+1 >= minLockedAttemptCount || c.waitCount >= minPriorityWaitCount && startTime.Sub(c.firstWaitTime) >= rowlock.LeaseDuration {
 		endPrevious := c.endPriority
-		c.endPriority = database.RowLocks.PrioritizeOwner(owner, c.blocked.locks.keys, max(2*c.longestWait, rowlock.LeaseDuration))
+		c.endPriority = database.RowLocks.PrioritizeOwner(owner, c.blocked.locks.refusal.keys, max(2*c.longestWait, rowlock.LeaseDuration))
 		if isOvertaken := endPrevious != nil && endPrevious(); isOvertaken && owner.IgnoresRevocableLocks {
 			owner.IgnoresRevocableLocks, c.waitCount = false, 0
 			c.releasePriority()
@@ -75,7 +75,13 @@ func (c *RowClaim) Wait(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, request.StatementTimeout)
 		defer cancel()
 	}
-	_, err := database.LockRows(ctx, owner, c.blocked.locks.keys, rowlock.ModeWrite)
+	keys, mode := c.blocked.locks.refusal.keys, rowlock.ModeWrite
+	if blocker := c.blocked.locks.refusal.blocker; blocker != nil {
+		if keys = []rowlock.Key{blocker.Key}; blocker.Mode != rowlock.ModeExclusive {
+			mode = blocker.Mode
+		}
+	}
+	_, err := database.LockRows(ctx, owner, keys, mode)
 	c.longestWait = max(c.longestWait, time.Since(startTime))
 	owner.IgnoresRevocableLocks = c.waitCount+1 >= minLockedAttemptCount && time.Since(c.firstWaitTime) >= lockTimeout
 	if err != nil { // A batched statement waits again, but priority does not help against one holder.
@@ -96,7 +102,7 @@ func (c *RowClaim) releasePriority() {
 func (c *RowClaim) Release() {
 	c.writer.database.RowLocks.Release(&c.ownLocks, 0)
 	c.releasePriority()
-	c.blocked.locks.keys, c.waitCount, c.ownLocks.IgnoresRevocableLocks = nil, 0, false
+	c.blocked.locks.refusal, c.waitCount, c.ownLocks.IgnoresRevocableLocks = lockRefusal{}, 0, false
 }
 
 // AdmitChanges precedes a change of rows through WritePage. It retains changes. See IsRowLocked for its error.
@@ -104,6 +110,6 @@ func (h *Head) AdmitChanges(claim *RowClaim, changes rowlock.ChangeSet) error {
 	if h.executor.database.RowLocks.AdmitChanges(claim.getOwner(), &changes, h.executor.sealedSequence) {
 		return nil
 	}
-	claim.blocked.locks.keys = changes.Keys
+	claim.blocked.locks.refusal = lockRefusal{keys: changes.Keys, blocker: changes.Blocker}
 	return errRowLocked
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/session"
 )
 
 // errRowLocked rolls back a write. Its class makes the executor reject the write without using up its key.
@@ -15,12 +16,18 @@ var errRowLocked = query.NewError(query.ClassOverloaded, "not executed: another 
 
 // lockAttempt is the part of a write that concerns row locks. The zero value ignores them.
 type lockAttempt struct {
-	owner *rowlock.Owner
-	// keys holds the rows that the write had changed when it failed with errRowLocked.
-	keys []rowlock.Key
+	owner   *rowlock.Owner
+	refusal lockRefusal
 	// timer calls cancelWait once the write has waited for a TableLock for its lock timeout. Both are nil without one.
 	timer      *time.Timer
 	cancelWait func()
+}
+
+// lockRefusal is what a write must wait for after errRowLocked.
+type lockRefusal struct {
+	// keys holds the rows that the write had changed. If blocker is set, none of them was locked.
+	keys    []rowlock.Key
+	blocker *rowlock.Request
 }
 
 // ownerWithoutLocks stands for every request that has not waited. It is never changed.
@@ -41,7 +48,7 @@ func (w *Writer) submitWithRowLocks(ctx context.Context, submitted *write, comma
 	claim := w.newRowClaim(command)
 	defer claim.Release()
 	for errors.Is(err, errRowLocked) {
-		claim.blocked.locks.keys = submitted.locks.keys
+		claim.blocked.locks.refusal = submitted.locks.refusal
 		if err := claim.Wait(ctx); err != nil {
 			return Result{}, err
 		}
@@ -70,16 +77,26 @@ func (w *Writer) submitWithLockTimeout(ctx context.Context, submitted *write) (R
 
 // runUnlessRowLocked is runStatements, followed by the check of the rows that the statements changed.
 func (e *executor) runUnlessRowLocked(unit *writeUnit) error {
-	e.session.ClearChangedRows()
-	if err := e.runStatements(unit); err != nil || len(e.session.ChangedRows.Keys) == 0 {
+	s, locks, attempt := e.session, e.database.RowLocks, &e.running.write.locks
+	s.ClearChangedRows()
+	s.RecordsValueKeys, s.IsLocked = locks.TracksValues(), nil
+	// A repeated statement must have the result that its client saw, and the database quorate documents that it waits.
+	if statements := unit.command.Request.Statements; !unit.command.isTransaction() && len(statements) > 0 && statements[0].IsPostgres() {
+		s.IsLocked = e.isLocked
+	}
+	if err := e.runStatements(unit); err != nil || s.ChangedRows.IsEmpty() || locks.AdmitChanges(attempt.owner, &s.ChangedRows, e.sealedSequence) {
 		return err
 	}
-	attempt := &e.running.write.locks
-	if e.database.RowLocks.AdmitChanges(attempt.owner, &e.session.ChangedRows, e.sealedSequence) {
-		return nil
+	if s.GetWaitPolicy() == session.PolicyNoWait {
+		return rowlock.ErrNoWait
 	}
-	attempt.keys = slices.Clone(e.session.ChangedRows.Keys)
+	attempt.refusal = lockRefusal{keys: slices.Clone(s.ChangedRows.Keys), blocker: s.ChangedRows.Blocker}
 	return errRowLocked
+}
+
+// isLockedForRunningWrite implements session.Session.IsLocked.
+func (e *executor) isLockedForRunningWrite(request rowlock.Request) bool {
+	return e.database.RowLocks.IsLocked(e.running.write.locks.owner, request.Key, request.Mode)
 }
 
 // WaitForPublication returns once every write that ran before the call has been published.

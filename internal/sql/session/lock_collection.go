@@ -1,0 +1,158 @@
+package session
+
+import (
+	"cmp"
+
+	"quorate/internal/postgres/engine"
+	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
+	"quorate/internal/sql/rowlock"
+)
+
+// With Session.IsLocked a statement waits for nothing. It lists all the locks that it needs in Session.ChangedRows,
+// and its caller takes or checks them before it reveals the result.
+
+// lockCollection is what the statements since ClearChangedRows have found besides the locks themselves.
+type lockCollection struct {
+	lastTable *rowchange.Table
+	// firstRowValues holds the locks of the unique values of the first changed row. It needs StartChangeLog.
+	firstRowValues []rowlock.Key
+	policy         WaitPolicy
+	// isIncomplete says that the keys of a change could not be computed.
+	isIncomplete bool
+}
+
+// GetWaitPolicy returns the strictest option of a locking clause since ClearChangedRows.
+func (s *Session) GetWaitPolicy() WaitPolicy { return s.locks.policy }
+
+// GetFirstRowValues returns the locks of the unique values of the first logged row, if it was updated.
+func (s *Session) GetFirstRowValues() []rowlock.Key { return s.locks.firstRowValues }
+
+// HasAllLocks reports whether ChangedRows lacks no lock.
+func (s *Session) HasAllLocks() bool { return !s.locks.isIncomplete && !s.ChangedRows.IsApproximate() }
+
+func (s *Session) addWrittenTable(table *rowchange.Table) {
+	if s.locks.lastTable != table {
+		s.locks.lastTable = table
+		s.ChangedRows.AddOther(rowlock.Request{Key: table.GetLockKey(), Mode: rowlock.ModeCommutative})
+	}
+}
+
+// addWritableTables precedes statement. As in PostgreSQL, it needs the locks of its tables even if it changes no row.
+func (s *Session) addWritableTables(statement *preparedStatement) {
+	if !s.RecordsValueKeys || statement.traits&TraitChangesSchema != 0 {
+		return
+	}
+	for _, write := range statement.writes {
+		if s.locks.lastTable == nil || s.locks.lastTable.Name != write.table {
+			s.addWrittenTable(s.Changes.GetTable(write.table))
+		}
+	}
+}
+
+// recordValueKeys implements RecordsValueKeys.
+func (s *Session) recordValueKeys(change *rowchange.Change) {
+	s.addWrittenTable(change.Table)
+	if s.lastRunTraits&TraitChangesSchema != 0 {
+		return
+	}
+	addExclusive := func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeExclusive}) }
+	err := cmp.Or(
+		s.Changes.VisitUniqueValues(change, rowchange.Old, true, addExclusive),
+		s.Changes.VisitUniqueValues(change, rowchange.New, true, addExclusive),
+		s.Changes.VisitParentValues(change, func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeShared}) }))
+	if err == nil && s.isLoggingChanges() && s.changeLog.ChangeCount() == 0 && change.HasSide(rowchange.New) {
+		err = s.Changes.VisitUniqueValues(change, rowchange.Old, false, func(key rowlock.Key) { s.locks.firstRowValues = append(s.locks.firstRowValues, key) })
+	}
+	s.locks.isIncomplete = s.locks.isIncomplete || err != nil
+}
+
+// LockTable implements engine.Connection.
+func (c *postgresConnection) LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error {
+	s := c.session
+	key := s.Changes.GetTable(name).GetLockKey()
+	if s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: mode}); failsIfLocked {
+		s.locks.policy = PolicyNoWait
+	}
+	if s.Locker == nil {
+		return nil
+	}
+	if err := s.Locker.LockRows(LockRequest{Keys: []rowlock.Key{key}, Mode: mode, IsTable: true, FailsIfLocked: failsIfLocked}); err != nil {
+		return engine.DeliveryError{Cause: err}
+	}
+	return nil
+}
+
+// visitRowLocks passes to visit the locks that a row of source needs under strength. values starts with the key
+// columns of source.
+func (source *lockedSource) visitRowLocks(values []query.Value, strength lockStrength, visit func(rowlock.Request)) {
+	if values[0].Kind() == query.KindNull { // An outer join has found no row.
+		return
+	}
+	mode := rowlock.ModeShared
+	if strength >= strengthNoKeyUpdate {
+		mode = rowlock.ModeExclusive
+	}
+	if strength != strengthKeyShare {
+		visit(rowlock.Request{Key: source.getRowKey(values), Mode: mode})
+	}
+	if strength != strengthKeyShare && strength != strengthUpdate {
+		return
+	}
+	for _, unique := range source.uniqueKeys {
+		if key, hasValue := unique.GetLockKey(values); hasValue {
+			visit(rowlock.Request{Key: key, Mode: mode})
+		}
+		values = values[len(unique.Columns):]
+	}
+}
+
+// isRowLocked implements sqlite.LockFunctionName. Its first argument is an index in locking.sources.
+func (s *Session) isRowLocked(locking *lockingState, arguments []query.Value) (isLocked bool) {
+	if len(arguments) == 0 || uint64(arguments[0].Integer()) >= uint64(len(locking.sources)) {
+		return false
+	}
+	if source := &locking.sources[arguments[0].Integer()]; len(arguments) == 1+source.columnCount {
+		source.visitRowLocks(arguments[1:], locking.clause.strength, func(request rowlock.Request) { isLocked = isLocked || s.IsLocked(request) })
+	}
+	return isLocked
+}
+
+// collectsLocks reports whether deliverLockedRows runs statement.
+func (s *Session) collectsLocks(statement *preparedStatement) bool {
+	return s.IsLocked != nil && statement.locking.clause.isPresent
+}
+
+// deliverLockedRows is deliverRows for a query with a locking clause. It runs the key query in its place.
+func (r *scriptRun) deliverLockedRows(statement *preparedStatement) error {
+	s, locking := r.session, &statement.locking
+	keyQuery := locking.keyQuery
+	defer keyQuery.Reset()
+	if err := r.lockingBinder.bind(keyQuery); err != nil {
+		return err
+	}
+	if s.locks.policy = max(s.locks.policy, locking.clause.policy); locking.clause.policy == PolicySkipLocked {
+		s.SetLockTest(func(arguments []query.Value) bool { return s.isRowLocked(locking, arguments) })
+		defer s.SetLockTest(nil)
+	}
+	row, err := keyQuery.Step()
+	if err == nil && statement.isLast {
+		r.deliveryError = r.results.BeginRows(statement.columns)
+	}
+	for ; row != nil && r.deliveryError == nil; row, err = keyQuery.Step() {
+		values := row[len(statement.columns):]
+		for index := range locking.sources {
+			source := &locking.sources[index]
+			s.addWrittenTable(source.table)
+			source.visitRowLocks(values, locking.clause.strength, s.ChangedRows.AddOther)
+			values = values[source.columnCount:]
+		}
+		if row = row[:len(statement.columns)]; statement.isLast {
+			if statement.typedPlan != nil {
+				statement.typedPlan.ConvertRow(row)
+			}
+			r.deliveryError = r.results.WriteRow(row)
+		}
+	}
+	return err
+}

@@ -1,0 +1,30 @@
+// Package transaction runs interactive transactions on private copies of a database's versions.
+//
+// A transaction is a pinned version and a log of statements. Its private copy is the result of the log on that
+// version, and occupies a connection only during a statement. The commit passes the log to the writer. The client's node
+// keeps the log too, so that another leader can resume the transaction.
+//
+// # Serializable
+//
+// All statements run on one version, and the log has a hash of each result. The writer repeats the writes, and those queries
+// whose input has changed (package readset). The transaction takes effect only if every result is the one that the
+// client saw. Row locks make conflicts rare: after it has locked a changed row, the transaction moves to the latest
+// version by the same repetition.
+//
+// # Read committed
+//
+// The log has the changed rows and the locks of each write, and omits plain queries. A statement passes these steps:
+//
+//  1. It runs on the private copy with its result withheld, and lists the pages that it read and the locks that it needs.
+//  2. Unless the locks cover all that it read, the leadership is confirmed and the pages are checked against the latest version.
+//  3. It takes the locks, and the lock table tells whether their keys have changed since the transaction's version.
+//  4. It is logged and its result is delivered.
+//
+// If step 2 or 3 finds a change, the logged rows are applied to the latest version and the statement starts again. The
+// commit applies the same rows, after checking that each is as the transaction found it.
+//
+// An increment of one row by key is logged as a statement and shares the lock of its row with other increments. It takes
+// that lock exclusively before the first later statement that reads a row.
+//
+// A statement whose effect is no list of rows, such as a schema change, makes the rest of the transaction serializable.
+package transaction

@@ -1,0 +1,70 @@
+package transaction
+
+import (
+	"context"
+
+	"quorate/internal/platform/codec"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/writer"
+)
+
+// lockLeadershipKey names the job record that holds, as a varint, the leadershipID of a leader that has granted locks at
+// read committed. Each leader replaces or removes it in its first batch. A leader that finds the ID of a transaction's
+// log there therefore knows that no other leader has committed anything since.
+const lockLeadershipKey = "lock-leadership-v1"
+
+// inheritLocks precedes the first write of e.
+func (m *Manager) inheritLocks(e *epoch) {
+	e.startSequence = m.database.Store.Sequence()
+	if encoded, found := e.JobRecords.FindValue(lockLeadershipKey); found {
+		reader := codec.NewReader(encoded)
+		e.previousLeadershipID, e.hasInheritedRecord = reader.ReadUint(), true
+		m.database.RowLocks.TrackValues()
+		e.tracksValues.Store(true)
+	}
+}
+
+// trackValues returns once the latest version has every write that the locks of unique values and tables do not know of.
+func (m *Manager) trackValues(ctx context.Context, e *epoch) error {
+	if e.hasEnded() {
+		return writer.ErrStopped
+	}
+	if e.tracksValues.Load() {
+		return nil
+	}
+	m.database.RowLocks.TrackValues()
+	if err := m.writer.WaitForPublication(ctx); err != nil {
+		if ctx.Err() != nil {
+			return database.NewCanceledError(ctx.Err())
+		}
+		return writer.ErrStopped
+	}
+	e.tracksValues.Store(true)
+	return nil
+}
+
+// recordReadCommittedHolder does not wait for the record to commit. Until then a leader change fails the holders.
+func (e *epoch) recordReadCommittedHolder() {
+	if !e.hasReadCommittedHolders.Load() && !e.hasReadCommittedHolders.Swap(true) {
+		e.requestStore()
+	}
+}
+
+func (e *epoch) addLockLeadership(records database.Records) database.Records {
+	var encoded []byte
+	if e.hasReadCommittedHolders.Load() {
+		encoded = codec.AppendUint(nil, e.leadershipID)
+	}
+	return records.WithValue(lockLeadershipKey, encoded)
+}
+
+// completeBatch implements writer.Epoch.BeforeSeal.
+func (e *epoch) completeBatch(head *writer.Head) error {
+	if e.hasInheritedRecord {
+		e.hasInheritedRecord = false
+		if err := head.SetJobRecords(e.addLockLeadership(head.JobRecords())); err != nil {
+			return err
+		}
+	}
+	return e.writeNewRevocations(head)
+}

@@ -1,0 +1,202 @@
+package transaction
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/platform/mutation"
+	"quorate/internal/query"
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+const (
+	// unlimitedLockTimeout stands for PostgreSQL's default of no lock timeout. An idle holder is rolled back much earlier.
+	unlimitedLockTimeout = 24 * time.Hour
+	// maxSkipCount bounds the attempts of SKIP LOCKED that find their rows locked only afterwards. The next one waits.
+	maxSkipCount = 64
+)
+
+var errLocksLost = query.NewError(query.ClassConflict,
+	"could not serialize access: the transaction lost its locks when the leader or the connection to it changed, and others may have taken them")
+
+// tryLocksLocked takes all of requests if that needs no wait.
+func (t *Transaction) tryLocksLocked(requests []rowlock.Request) (_ rowlock.Grant, isGranted bool, _ error) {
+	if err := t.claims.startHolding(); err != nil {
+		return rowlock.Grant{}, false, t.endLocked(err)
+	}
+	t.readCommitted.epoch.recordReadCommittedHolder()
+	return t.manager.database.RowLocks.TryAcquire(t.claims.owner, requests)
+}
+
+// takeLocksLocked returns errRepeat if the locked keys may have changed since the transaction's version.
+func (t *Transaction) takeLocksLocked(requests []rowlock.Request, policy session.WaitPolicy) error {
+	if len(requests) == 0 || mutation.IsEnabled(mutation.SkipRowLocks) {
+		return nil
+	}
+	grant, isGranted, err := t.tryLocksLocked(requests)
+	switch r := &t.readCommitted; {
+	case err != nil:
+		return err
+	case isGranted:
+	case policy == session.PolicyNoWait && !t.manager.database.RowLocks.IsPaused():
+		return rowlock.ErrNoWait
+	case policy == session.PolicySkipLocked && r.skipCount < maxSkipCount:
+		r.skipCount++
+		return errRepeat
+	default:
+		if policy == session.PolicyNoWait { // It waits only for the holders under the previous leader to return.
+			requests = nil
+		}
+		if grant, err = t.waitForRequestsLocked(requests); err != nil {
+			return err
+		}
+	}
+	return t.followGrantLocked(grant)
+}
+
+// waitForRequestsLocked takes the locks of tables first. It retains no connection and no changed page.
+func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total rowlock.Grant, _ error) {
+	t.discardCopyLocked()
+	t.disconnectLocked()
+	total.HasWaited = true
+	for _, mode := range [...]rowlock.Mode{rowlock.ModeCommutative, rowlock.ModeExclusive, rowlock.ModeShared} {
+		var keys []rowlock.Key
+		for _, request := range requests {
+			if request.Mode == mode {
+				keys = append(keys, request.Key)
+			}
+		}
+		grant, err := t.manager.database.LockRows(t.claims.ctx, t.claims.owner, keys, mode)
+		if err != nil {
+			return total, t.failLocked(err)
+		}
+		total.OutdatedSequence = max(total.OutdatedSequence, grant.OutdatedSequence)
+	}
+	return total, nil
+}
+
+// followGrantLocked moves the transaction to a version that has the last changes to newly locked keys, and all writes of
+// the holders that it has waited for. It returns errRepeat if that needs another version.
+func (t *Transaction) followGrantLocked(grant rowlock.Grant) error {
+	if err := t.checkEpochLocked(); err != nil || !grant.HasWaited && t.base.version.Sequence() > grant.OutdatedSequence {
+		return err
+	}
+	if err := t.claims.waitForVersionAfter(grant.OutdatedSequence); err != nil {
+		return t.endLocked(err)
+	}
+	return t.repeatOnLatestLocked()
+}
+
+// upgradeIncrementsLocked locks the rows of the pending increments exclusively. From then on they count as having run,
+// so an update that serves as a mutex guards everything that depends on other data. It may return errRepeat.
+func (t *Transaction) upgradeIncrementsLocked() error {
+	r := &t.readCommitted
+	if len(r.pendingIncrements) == 0 {
+		return nil
+	}
+	requests := make([]rowlock.Request, len(r.pendingIncrements))
+	for position, index := range r.pendingIncrements {
+		requests[position] = rowlock.Request{Key: t.log.Observations[index].Locks[0].Key, Mode: rowlock.ModeExclusive}
+	}
+	grant, isGranted, err := t.tryLocksLocked(requests)
+	if err == nil && !isGranted {
+		t.manager.database.RowLocks.ReleaseShares(t.claims.owner, t.listIncrementShares())
+		for index := 0; index < len(requests) && err == nil; index++ { // This is the order in which PostgreSQL would have waited.
+			var next rowlock.Grant
+			next, err = t.waitForRequestsLocked(requests[index : index+1])
+			grant = rowlock.Grant{HasWaited: true, OutdatedSequence: max(grant.OutdatedSequence, next.OutdatedSequence)}
+		}
+	}
+	if err != nil { // The increments have no lock any more, but their statements have succeeded.
+		if t.endReason == nil {
+			_ = t.endLocked(errStatementEndedTransaction)
+		}
+		return err
+	}
+	r.pendingIncrements, r.hasUnloggedUpgrade = r.pendingIncrements[:0], true
+	return t.followGrantLocked(grant)
+}
+
+// listIncrementShares returns the shared locks that only the pending increments need. If a waiting transaction kept
+// them, two that have incremented one row would wait for each other.
+func (t *Transaction) listIncrementShares() (keys []rowlock.Key) {
+	neededKeys := map[rowlock.Key]bool{}
+	for index := range t.log.Observations {
+		if observed := &t.log.Observations[index]; observed.Repetition != writer.RepeatIncrement && !observed.IsOmitted {
+			for _, request := range observed.Locks {
+				neededKeys[request.Key] = true
+			}
+		}
+	}
+	for _, index := range t.readCommitted.pendingIncrements {
+		locks := t.log.Observations[index].Locks
+		for _, request := range locks[:len(locks)-1] { // The last is that of the table.
+			if !neededKeys[request.Key] {
+				keys = append(keys, request.Key)
+			}
+		}
+	}
+	return keys
+}
+
+// importEntries derives the state at read committed from an imported log.
+func (t *Transaction) importEntries() {
+	r := &t.readCommitted
+	for index := 0; index < len(t.log.Observations) && r.isActive; index++ {
+		observed := &t.log.Observations[index]
+		if dependsOnIncrements(observed.Repetition) {
+			r.pendingIncrements = r.pendingIncrements[:0]
+		}
+		switch observed.Repetition {
+		case writer.RepeatStatement:
+			t.deactivateReadCommitted()
+		case writer.RepeatSavepoint:
+			t.applySavepointCommand(index, &t.log.Request.Statements[index])
+		default:
+			r.recordEntry(index, observed)
+		}
+	}
+}
+
+// restoreLocksLocked takes the locks in an imported log. It fails unless nobody can have used their keys meanwhile:
+// either this leader has kept them, or it directly follows the leader of the log and has not granted or changed them.
+func (t *Transaction) restoreLocksLocked(origin logOrigin, areKept bool) error {
+	r, locks := &t.readCommitted, t.manager.database.RowLocks
+	savepoints := r.savepoints
+	for index := range t.log.Observations {
+		observed := &t.log.Observations[index]
+		if len(savepoints) > 0 && savepoints[0].logIndex == index {
+			savepoints[0].grantCount, savepoints = locks.CountGrants(t.claims.owner), savepoints[1:]
+		}
+		if len(observed.Locks) == 0 || observed.IsOmitted {
+			continue
+		}
+		if !areKept && origin.leadershipID != r.epoch.previousLeadershipID {
+			return errLocksLost
+		}
+		requests := observed.Locks
+		if observed.Repetition == writer.RepeatIncrement && !slices.Contains(r.pendingIncrements, index) {
+			requests = []rowlock.Request{{Key: requests[0].Key, Mode: rowlock.ModeExclusive}, requests[len(requests)-1]}
+		}
+		grant, isGranted, err := t.tryLocksLocked(requests)
+		if err != nil || !isGranted || !areKept && grant.OutdatedSequence >= r.epoch.startSequence {
+			return cmp.Or(err, error(errLocksLost))
+		}
+	}
+	return nil
+}
+
+// explainDeadlock gives a deadlock PostgreSQL's code, which release 0.5.0 could not decode in the database quorate.
+func explainDeadlock(err error, statement *query.Statement) error {
+	const codeDeadlockDetected = "40P01"
+	if !errors.Is(err, rowlock.ErrDeadlock) || !statement.IsPostgres() {
+		return err
+	}
+	explained := *rowlock.ErrDeadlock
+	explained.Code = codeDeadlockDetected
+	return &explained
+}
