@@ -1,8 +1,8 @@
 package query
 
 import (
-	"bytes"
 	"slices"
+	"strings"
 )
 
 // Result is the whole result of one statement.
@@ -28,7 +28,7 @@ func (c *Collector) BeginRows(columns []Column) error {
 func (c *Collector) WriteRow(row []Value) error {
 	row = slices.Clone(row)
 	for index := range row {
-		row[index].bytes = bytes.Clone(row[index].bytes)
+		row[index].content = strings.Clone(row[index].content)
 	}
 	c.current.Rows = append(c.current.Rows, row)
 	return nil

@@ -22,9 +22,9 @@ func AppendFormatted(buffer []byte, appendText, appendBinary func([]byte) ([]byt
 
 // SplitFormatted is the inverse of AppendFormatted.
 func SplitFormatted(value Value) (text, binaryFormat []byte, hasBinaryFormat bool) {
-	end := 4 + int(binary.BigEndian.Uint32(value.bytes))
-	if end == len(value.bytes) {
-		return value.bytes[4:], nil, false
+	end := 4 + int(binary.BigEndian.Uint32(value.Bytes()))
+	if end == len(value.Bytes()) {
+		return value.Bytes()[4:], nil, false
 	}
-	return value.bytes[4:end], value.bytes[end+1:], true
+	return value.Bytes()[4:end], value.Bytes()[end+1:], true
 }

@@ -21,7 +21,7 @@ func AppendValue(buffer []byte, value Value) []byte {
 	case KindReal:
 		return binary.LittleEndian.AppendUint64(buffer, value.number)
 	case KindText, KindBlob:
-		return codec.AppendBytes(buffer, value.bytes)
+		return codec.AppendBytes(buffer, value.Bytes())
 	default:
 		return buffer
 	}
@@ -38,7 +38,7 @@ func ReadValue(reader *codec.Reader) Value {
 			return Value{kind: KindReal, number: binary.LittleEndian.Uint64(bits)}
 		}
 	case uint64(KindText), uint64(KindBlob):
-		return Value{kind: Kind(kind), bytes: reader.ReadBytes()}
+		return Value{kind: Kind(kind), content: codec.AliasString(reader.ReadBytes())}
 	default:
 		reader.Fail("unknown value kind %d", kind)
 	}

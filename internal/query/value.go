@@ -2,7 +2,12 @@
 // interface, the log and the engine exchange these types.
 package query
 
-import "math"
+import (
+	"math"
+	"unsafe"
+
+	"quorate/internal/platform/codec"
+)
 
 // Kind is a SQLite storage class. The constants are persisted and cannot change.
 type Kind uint8
@@ -21,11 +26,11 @@ func (k Kind) String() string {
 	return [...]string{"null", "integer", "real", "text", "blob"}[k]
 }
 
-// Value is one SQL value. The zero value is NULL.
+// Value is one SQL value. The zero value is NULL. It has four words, which is the most that the compiler keeps in registers.
 type Value struct {
-	kind   Kind
-	number uint64 // The integer, or the IEEE 754 bits of the real.
-	bytes  []byte // The text or blob.
+	kind    Kind
+	number  uint64 // The integer, or the IEEE 754 bits of the real.
+	content string // The text or blob. It aliases the slice that it was made from.
 }
 
 // NewInteger returns an INTEGER value.
@@ -38,10 +43,10 @@ func NewReal(number float64) Value { return Value{kind: KindReal, number: math.F
 func NewText(text string) Value { return NewTextBytes([]byte(text)) }
 
 // NewTextBytes returns a TEXT value that aliases text.
-func NewTextBytes(text []byte) Value { return Value{kind: KindText, bytes: text} }
+func NewTextBytes(text []byte) Value { return Value{kind: KindText, content: codec.AliasString(text)} }
 
 // NewBlob returns a BLOB value that aliases blob.
-func NewBlob(blob []byte) Value { return Value{kind: KindBlob, bytes: blob} }
+func NewBlob(blob []byte) Value { return Value{kind: KindBlob, content: codec.AliasString(blob)} }
 
 // Kind returns the storage class.
 func (v Value) Kind() Kind { return v.kind }
@@ -53,4 +58,4 @@ func (v Value) Integer() int64 { return int64(v.number) }
 func (v Value) Real() float64 { return math.Float64frombits(v.number) }
 
 // Bytes returns the content of a KindText or KindBlob value without copying it.
-func (v Value) Bytes() []byte { return v.bytes }
+func (v Value) Bytes() []byte { return unsafe.Slice(unsafe.StringData(v.content), len(v.content)) }

@@ -110,9 +110,9 @@ func (c *Conn) readArguments(count, addresses int32) []query.Value {
 		fields := (*[valueBytes]byte)(c.memory.bytes[address:])
 		switch fields[valueFlagsOffset] & valueKindMask {
 		case valueInteger:
-			arguments[index].SetInteger(int64(binary.LittleEndian.Uint64(fields[:])))
+			arguments[index] = query.NewInteger(int64(binary.LittleEndian.Uint64(fields[:])))
 		case valueText:
-			arguments[index].SetTextBytes(c.memory.slice(
+			arguments[index] = query.NewTextBytes(c.memory.slice(
 				int32(binary.LittleEndian.Uint32(fields[valueTextOffset:])), int32(binary.LittleEndian.Uint32(fields[valueLengthOffset:]))))
 		default:
 			arguments[index] = c.readValue(address)
