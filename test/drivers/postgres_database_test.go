@@ -11,8 +11,18 @@ import (
 	"quorate/internal/harness/require"
 )
 
-func TestPythonDriversUseSessionsOfAPostgresDatabaseThroughAFollower(t *testing.T) {
+func TestPythonDriversUseSessionsOfAPostgresDatabase(t *testing.T) {
 	requireInstallation(t, debianPython, "-c", "import psycopg, psycopg2, asyncpg")
+	runThroughFollower(t, debianPython, "testdata/sessions.py")
+}
+
+func TestJDBCUsesSessionsOfAPostgresDatabase(t *testing.T) {
+	requireInstallation(t, "sh", "-c", "command -v javac && ls "+debianJDBC)
+	runThroughFollower(t, "java", "-XX:TieredStopAtLevel=1", "-cp", debianJDBC, "testdata/Sessions.java")
+}
+
+// runThroughFollower runs a program whose last argument is the URL of an empty PostgreSQL database.
+func runThroughFollower(t *testing.T, arguments ...string) {
 	ctx := clustertest.NewContext(t)
 	_, followers, err := clustertest.Start(t, localcluster.Options{NodeCount: 3}).FindVoters(ctx)
 	require.NoError(t, err)
@@ -22,6 +32,6 @@ func TestPythonDriversUseSessionsOfAPostgresDatabaseThroughAFollower(t *testing.
 	_, err = connection.Exec(ctx, "CREATE DATABASE billing")
 	require.NoError(t, err)
 	connectionURL := strings.Replace(followers[0].PostgresURL(), "/quorate?", "/billing?", 1)
-	_, err = runCommand(ctx, "", debianPython, "testdata/sessions.py", connectionURL)
+	_, err = runCommand(ctx, "", append(arguments, connectionURL)...)
 	require.NoError(t, err)
 }
