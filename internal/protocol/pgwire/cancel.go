@@ -3,11 +3,14 @@ package pgwire
 import (
 	"context"
 	"crypto/subtle"
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/service"
+	"quorate/internal/sql/sqlstate"
 )
 
 const disconnectCheckInterval = time.Second
@@ -51,11 +54,23 @@ func (s *Server) cancelDisconnectedRequests(ctx context.Context) {
 func (c *connection) isBusy() bool { return c.transitionCount.Load()%2 == 1 }
 
 // cancelRequest may be called from any goroutine.
-func (c *connection) cancelRequest() { (*c.cancel.Load())() }
+func (c *connection) cancelRequest() { (*c.cancel.Load())(nil) }
+
+// rewordCancellation returns failure with PostgreSQL's message if it only says that a context has ended.
+func (c *connection) rewordCancellation(failure *sqlstate.Error) *sqlstate.Error {
+	isTimeout := strings.HasSuffix(failure.Message, context.DeadlineExceeded.Error())
+	switch {
+	case failure.Code != sqlstate.QueryCanceled || !isTimeout && !strings.HasSuffix(failure.Message, context.Canceled.Error()):
+		return failure
+	case isTimeout || errors.Is(context.Cause(c.ctx), context.DeadlineExceeded):
+		return sqlstate.NewError(failure.Code, "canceling statement due to statement timeout")
+	}
+	return sqlstate.NewError(failure.Code, "canceling statement due to user request")
+}
 
 // renewContext replaces the context that all requests share until one of them is canceled.
 func (c *connection) renewContext() {
-	ctx, cancel := context.WithCancel(service.WithClient(context.Background(), &c.client))
-	c.ctx, c.client.Cancel = scheduler.WrapContext(ctx), cancel
+	ctx, cancel := context.WithCancelCause(service.WithClient(context.Background(), &c.client))
+	c.ctx, c.client.Cancel = scheduler.WrapContext(ctx), func() { cancel(nil) }
 	c.cancel.Store(&cancel)
 }

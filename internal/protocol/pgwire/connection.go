@@ -42,7 +42,7 @@ type connection struct {
 	// checkedTransitionCount is transitionCount at the last check for a disconnected client.
 	checkedTransitionCount atomic.Uint64
 	ctx                    context.Context
-	cancel                 atomic.Pointer[context.CancelFunc]
+	cancel                 atomic.Pointer[context.CancelCauseFunc]
 	drain                  connectionDrain
 	hasLostLocks           atomic.Bool
 

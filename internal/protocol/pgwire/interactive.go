@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"context"
 	"time"
 
 	"quorate/internal/clientsession"
@@ -60,7 +61,8 @@ func (c *connection) acquireTransaction(isDeferred bool) error {
 // startStatementTimer enforces statement_timeout until the returned function is called.
 func (c *connection) startStatementTimer() (stopTimer func() bool) {
 	if timeout := c.settings.Current.StatementTimeout; timeout > 0 {
-		return time.AfterFunc(timeout, *c.cancel.Load()).Stop
+		cancel := *c.cancel.Load()
+		return time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).Stop
 	}
 	return func() bool { return true }
 }

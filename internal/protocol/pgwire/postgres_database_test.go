@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -138,4 +139,22 @@ func TestUserNameSelectsItsDatabaseIfThatExists(t *testing.T) {
 			t.Errorf("user %s reached the database %q with the error %v, expected %s", user, actual, err, expected)
 		}
 	}
+}
+
+func TestCanceledStatementsHavePostgresMessages(t *testing.T) {
+	const endlessQuery = "SELECT count(*) FROM generate_series(1, 1e12::bigint)"
+	client := connectClient(t, startPostgresDatabase(t, newTestNode(t)))
+	checkCause := func(sql, expected string) {
+		if _, err := client.Exec(t.Context(), sql); !strings.Contains(fmt.Sprint(err), "canceling statement due to "+expected) {
+			t.Errorf("%s failed with %v, expected the cause %q", sql, err, expected)
+		}
+	}
+	executeSQL(t, client, "CREATE TABLE t (n bigint)")
+	executeSQL(t, client, "SET statement_timeout = 50")
+	checkCause(endlessQuery, "statement timeout")
+	executeSQL(t, client, "BEGIN")
+	checkCause("INSERT INTO t "+endlessQuery, "statement timeout")
+	executeSQL(t, client, "ROLLBACK; RESET statement_timeout")
+	defer time.AfterFunc(300*time.Millisecond, func() { _ = client.PgConn().CancelRequest(t.Context()) }).Stop()
+	checkCause(endlessQuery, "user request")
 }

@@ -181,7 +181,9 @@ func (c *connection) reportError(err error) error {
 	if failure.IsFatal {
 		return failure
 	}
-	if query.IsSchemaChanged(err) {
+	if c.settings.IsPostgres() {
+		failure = c.rewordCancellation(failure)
+	} else if query.IsSchemaChanged(err) {
 		c.server.plans.ForgetSchema()
 	}
 	if c.session.Status() == clientsession.StatusIdle {
