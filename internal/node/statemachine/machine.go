@@ -93,6 +93,7 @@ type Machine struct {
 	snapshotProgress   atomic.Pointer[api.CatchUp]
 	firstRetainedIndex atomic.Uint64 // It is 0 without an archive.
 	snapshotCount      atomic.Int64
+	isCold             atomic.Bool
 	isRewound          atomic.Bool
 	verifications      verificationSet
 	clusterVersion     atomic.Uint64 // It is 0 before the first changeset.
@@ -230,6 +231,7 @@ func (m *Machine) Run(ctx context.Context) error {
 	group.Go(func() error { return m.runCheckpoints(ctx) })
 	group.Go(func() error { m.runScrubbing(ctx); return nil })
 	group.Go(func() error { m.runSessionWarming(ctx); return nil })
+	group.Go(func() error { m.runHotPageLoading(ctx); return nil })
 	group.Go(func() error { m.runWarming(ctx); return nil })
 	group.Go(func() error { m.runHistoryRecorder(ctx); return nil })
 	return group.Wait()

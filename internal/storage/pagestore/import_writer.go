@@ -32,9 +32,7 @@ func (i *Import) openWriters() {
 	if i.description.PageCounts.Sum() < minParallelImportPages {
 		writerCount = 1
 	}
-	// Pages that the kernel cannot keep, once the store's cache has filled, would only displace each other.
-	options, totalBytes := &i.store.options, i.description.PageCounts.Sum()*PageSize
-	bypassesKernelCache := options.GetKernelCacheBytes != nil && totalBytes+min(totalBytes, options.CacheBytes) > options.GetKernelCacheBytes()
+	bypassesKernelCache := !i.store.FitsKernelCache(i.description.PageCounts) // Its pages would only displace each other.
 	i.idleWriters = make(chan *importWriter, writerCount)
 	for range writerCount {
 		writer := &importWriter{owner: i, isSynced: true, bypassesKernelCache: bypassesKernelCache}

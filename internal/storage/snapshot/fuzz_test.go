@@ -41,7 +41,7 @@ type discardingConnection struct{ net.Conn }
 func (discardingConnection) Write(source []byte) (int, error) { return len(source), nil }
 
 func TestServeRefusesUnknownProtocolVersion(t *testing.T) {
-	connection := connectToScript(scriptedMessage{kindRequest, []byte{pullVersion + 1}})
+	connection := connectToScript(scriptedMessage{kindRequest, []byte{hotPagesVersion + 1}})
 	require.ErrorIs(t, Serve(t.Context(), connection, newSource(t, 1).Store, ServeOptions{}), ErrUnknownProtocol)
 }
 
@@ -73,8 +73,8 @@ func FuzzServe(f *testing.F) {
 		connection := connectToScript(scriptedMessage{kindRequest, payload}, scriptedMessage{kindHashes, hashes})
 		err := Serve(t.Context(), connection, source.Store, ServeOptions{})
 		decoded, requestErr := decodeRequest(payload)
-		if requestErr == nil && decoded.stripe.count > 0 {
-			return // The stripe determines which hashes are valid.
+		if requestErr == nil && (decoded.version == stripeVersion || decoded.version == hotPagesVersion) {
+			return // A stripe determines which hashes are valid, and hot pages need none.
 		}
 		requested, _, hashesErr := decodeHashes(hashes)
 		isGroupValid := hashesErr == nil && (decoded.version == pullVersion || requested == group)

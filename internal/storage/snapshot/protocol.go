@@ -16,10 +16,12 @@ const (
 	// DefaultIdleTimeout is the default time without progress after which a transfer fails.
 	DefaultIdleTimeout = 10 * time.Second
 
-	// A request has pullVersion. Release 0.5.0 sends checkpointVersion for a whole checkpoint and stripeVersion for a stripe.
+	// A request has pullVersion or hotPagesVersion.
+	// Release 0.5.0 sends checkpointVersion for a whole checkpoint and stripeVersion for a stripe.
 	checkpointVersion = 1
 	stripeVersion     = 2
 	pullVersion       = 3
+	hotPagesVersion   = 4
 	maxStripeCount    = 1024
 	hashSize          = 8
 )
@@ -35,15 +37,16 @@ var (
 type messageKind byte
 
 const (
-	kindRequest         messageKind = 1 // Receiver: a request.
-	kindRefusal         messageKind = 2 // Source: error text. It can replace any other message.
-	kindKeepalive       messageKind = 3 // Source: a checkpoint is still being written.
-	kindDescription     messageKind = 4 // Source: the description of the checkpoint.
-	kindHashes          messageKind = 5 // Receiver: the hashes of its pages in one group.
-	kindPages           messageKind = 6 // Source: the pages of one group.
-	kindRefresh         messageKind = 7 // Receiver: the minimum index of the next offer.
-	kindOffer           messageKind = 8 // Source: the version from which it answers the following groups.
-	kindCompressedPages messageKind = 9 // Source: the payload of kindPages as a Zstandard frame.
+	kindRequest         messageKind = 1  // Receiver: a request.
+	kindRefusal         messageKind = 2  // Source: error text. It can replace any other message.
+	kindKeepalive       messageKind = 3  // Source: a checkpoint is still being written.
+	kindDescription     messageKind = 4  // Source: the description of the checkpoint.
+	kindHashes          messageKind = 5  // Receiver: the hashes of its pages in one group.
+	kindPages           messageKind = 6  // Source: the pages of one group.
+	kindRefresh         messageKind = 7  // Receiver: the minimum index of the next offer.
+	kindOffer           messageKind = 8  // Source: the version from which it answers the following groups.
+	kindCompressedPages messageKind = 9  // Source: the payload of kindPages as a Zstandard frame.
+	kindBitmap          messageKind = 10 // Source: a part of the bitmap of its hot pages.
 )
 
 // stripe selects one of every count groups that hold pageCounts pages.
@@ -88,12 +91,12 @@ func appendRequest(buffer []byte, sent request) []byte {
 func decodeRequest(payload []byte) (decoded request, err error) {
 	reader := codec.NewReader(payload)
 	switch decoded.version = reader.ReadUint(); decoded.version {
-	case checkpointVersion, pullVersion:
+	case checkpointVersion, pullVersion, hotPagesVersion:
 		decoded.minimumIndex = reader.ReadUint()
 	case stripeVersion:
 		decoded.stripe = readStripe(&reader)
 	default:
-		return decoded, fmt.Errorf("%w: received %d, expected %d to %d", ErrUnknownProtocol, decoded.version, checkpointVersion, pullVersion)
+		return decoded, fmt.Errorf("%w: received %d, expected %d to %d", ErrUnknownProtocol, decoded.version, checkpointVersion, hotPagesVersion)
 	}
 	return decoded, reader.Finish()
 }

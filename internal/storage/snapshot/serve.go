@@ -65,7 +65,7 @@ type answer struct {
 	err     error
 }
 
-// Serve answers one Fetch from store and closes connection. Several calls can run at once, and none blocks the
+// Serve answers one Fetch or FetchHotPages from store and closes connection. Several calls can run at once, and none blocks the
 // store's writer or checkpoints.
 func Serve(ctx context.Context, connection net.Conn, store *pagestore.Store, options ServeOptions) error {
 	defer connection.Close()
@@ -112,6 +112,8 @@ func (s *sender) answerRequest() error {
 		return errReceiverLeft
 	case err != nil:
 		return s.sendRefusal(err)
+	case received.version == hotPagesVersion:
+		return s.sendHotPages()
 	case received.version != pullVersion:
 		return s.sendCheckpoint(received)
 	}

@@ -90,7 +90,7 @@ func (s *testSource) serveConnection(ctx context.Context, connection net.Conn) e
 		first, err := readMessage(io.TeeReader(connection, &received))
 		if err == nil && first.payload()[0] == pullVersion {
 			received.Reset()
-			received.Write(encodeScript(scriptedMessage{kindRequest, []byte{pullVersion + 1}}))
+			received.Write(encodeScript(scriptedMessage{kindRequest, []byte{hotPagesVersion + 1}}))
 		}
 		connection = wrappedConnection{connection, io.MultiReader(&received, connection)}
 	}
