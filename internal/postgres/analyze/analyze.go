@@ -21,6 +21,10 @@ type Context struct {
 	ParameterTypes []types.OID
 	// Literals lists the literals of SQL that may differ in a later execution, in the order of their offsets.
 	Literals []scan.Literal
+	// Variables is set for a statement of a routine, and replaces its parameters.
+	Variables Variables
+	// ChooseResultTypes, if set, returns the types to which the first result columns are converted.
+	ChooseResultTypes func(columns []ir.Column) []ir.Typed
 }
 
 // AnalyzeStatement analyzes a SELECT, VALUES, INSERT, UPDATE or DELETE.
@@ -28,10 +32,15 @@ func AnalyzeStatement(c Context, node *ast.Node) (*ir.Statement, error) {
 	return runAnalysis(c, func(s *scope) *ir.Statement {
 		s.parameters = newParameterList(s)
 		statement := &ir.Statement{Database: c.Scope.Database, Literals: s.slots}
-		if selection := node.GetSelectStmt(); selection != nil {
+		switch selection := node.GetSelectStmt(); {
+		case selection == nil:
+			if statement.Write = analyzeWrite(s, node); c.ChooseResultTypes != nil {
+				convertReturning(s, statement.Write)
+			}
+		case c.ChooseResultTypes != nil:
+			statement.Query = analyzeConvertedQuery(s, selection)
+		default:
 			statement.Query = analyzeQuery(s, selection)
-		} else {
-			statement.Write = analyzeWrite(s, node)
 		}
 		statement.ParameterTypes = s.parameters.listTypes()
 		attachIndexes(s, statement)

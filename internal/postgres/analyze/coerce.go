@@ -56,7 +56,7 @@ func resolveType(s *scope, node *ast.TypeName) ir.Typed {
 }
 
 func requireSupported(function *builtin.Function) *builtin.Function {
-	if !function.IsSupported() && !ir.IsJSONRecordFunction(function) {
+	if !function.IsSupported() && !function.IsRoutine() && !ir.IsJSONRecordFunction(function) {
 		failWith(function.NewUnsupportedError())
 	}
 	return function

@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -11,11 +12,13 @@ import (
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
 // addSystemColumn appends the system column with the given name, if there is one, to a table.
-func addSystemColumn(source *ir.Source, name string) {
+func addSystemColumn(item *namespaceItem, name string) {
+	source := item.source
 	switch name {
 	case "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax":
 		if !source.IsTable() || slices.ContainsFunc(source.Columns, func(column ir.Column) bool { return column.Name == name }) {
@@ -27,6 +30,8 @@ func addSystemColumn(source *ir.Source, name string) {
 			column.Typed, column.Number = ir.NewTyped(types.ObjectID), ir.TableOIDNumber
 		case name == "ctid" && source.Relation.Storage != 0:
 			column.Typed, column.Number = ir.NewTyped(types.TID), ir.RowIDNumber
+		case name == "xmax" && item.isInsertedRow:
+			column.Typed, column.Number = ir.NewTyped(types.XID), ir.LockerNumber
 		default:
 			refuseFeature(`system column "%s"`, name)
 		}
@@ -79,27 +84,41 @@ func analyzeColumnRef(s *scope, node *ast.ColumnRef) ir.Expr {
 	}
 	names := listStrings(node.Fields)
 	qualifier, name := names[:len(names)-1], names[len(names)-1]
-	if len(qualifier) > 0 {
-		item := resolveQualifier(s, qualifier)
-		if endsWithStar(node.Fields) {
-			return buildWholeRow(s, item)
-		}
-		column := item.findColumn(name, nil)
-		if column == nil {
-			fail(sqlstate.UndefinedColumn, "column %s.%s does not exist", item.name, name)
-		}
-		return column
+	if endsWithStar(node.Fields) {
+		names = qualifier
 	}
-	for level := s; level != nil; level = level.parent {
-		if column := level.findLocalColumn(name); column != nil {
-			return column
-		}
-	}
-	item := s.findItem("", name)
-	if item == nil {
+	variable, column := findVariable(s, names), findColumnOrRow(s, qualifier, name)
+	switch {
+	case column != nil && variable != nil && !s.Variables.PrefersColumns():
+		failWith(query.NewSQLError(sqlstate.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
+			WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
+	case column != nil || variable != nil:
+	case len(qualifier) > 0:
+		fail(sqlstate.UndefinedColumn, "column %s.%s does not exist", resolveQualifier(s, qualifier).name, name)
+	default:
 		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, name)
 	}
-	return buildWholeRow(s, item)
+	return cmp.Or(column, variable)
+}
+
+// findColumnOrRow returns nil if no source has the column. name is empty for *.
+func findColumnOrRow(s *scope, qualifier []string, name string) ir.Expr {
+	if len(qualifier) == 0 {
+		for level := s; level != nil; level = level.parent {
+			if column := level.findLocalColumn(name); column != nil {
+				return column
+			}
+		}
+		qualifier, name = []string{name}, ""
+	}
+	switch item := s.findItem(splitName(s, qualifier)); {
+	case item == nil:
+		return nil
+	case name == "":
+		return buildWholeRow(s, item)
+	default:
+		return item.findColumn(name, nil)
+	}
 }
 
 func buildWholeRow(s *scope, item *namespaceItem) ir.Expr {
@@ -128,11 +147,7 @@ func newRow(fields []namedExpr) *ir.Row {
 // expandStar returns the columns of *, table.* or (record).*, and false for any other node.
 func expandStar(s *scope, node *ast.Node) (columns []namedExpr, isStar bool) {
 	if indirection := node.GetAIndirection(); endsWithStar(indirection.GetIndirection()) {
-		record := applyIndirection(s, analyzeExpr(s, indirection.Arg), indirection.Indirection[:len(indirection.Indirection)-1])
-		for index, field := range requireFields(record) {
-			columns = append(columns, namedExpr{field.Name, selectField(record, index, field)})
-		}
-		return columns, true
+		return expandRecord(applyIndirection(s, analyzeExpr(s, indirection.Arg), indirection.Indirection[:len(indirection.Indirection)-1])), true
 	}
 	reference := node.GetColumnRef()
 	if !endsWithStar(reference.GetFields()) {
@@ -140,12 +155,23 @@ func expandStar(s *scope, node *ast.Node) (columns []namedExpr, isStar bool) {
 	}
 	s.location = reference.Location
 	if count := len(reference.Fields); count > 1 {
-		return resolveQualifier(s, listStrings(reference.Fields[:count-1])).listColumns(), true
+		qualifier := listStrings(reference.Fields[:count-1])
+		if variable := findVariable(s, qualifier); variable != nil && s.findItem(splitName(s, qualifier)) == nil {
+			return expandRecord(variable), true
+		}
+		return resolveQualifier(s, qualifier).listColumns(), true
 	}
 	if len(s.items) == 0 {
 		fail(sqlstate.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
 	return listVisibleColumns(s.items), true
+}
+
+func expandRecord(record ir.Expr) (columns []namedExpr) {
+	for index, field := range requireFields(record) {
+		columns = append(columns, namedExpr{field.Name, selectField(record, index, field)})
+	}
+	return columns
 }
 
 func listVisibleColumns(items []*namespaceItem) (columns []namedExpr) {
@@ -189,14 +215,18 @@ func applyIndirection(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {
 		if steps[0].GetAStar() != nil {
 			fail(sqlstate.FeatureNotSupported, `row expansion via "*" is not supported here`)
 		}
-		name, fields := steps[0].GetString_().GetSval(), requireFields(base)
-		index := slices.IndexFunc(fields, func(field ir.Column) bool { return field.Name == name })
-		if index < 0 {
-			fail(sqlstate.UndefinedColumn, `column "%s" not found in data type %s`, name, base.GetType().Type)
-		}
-		base, steps = selectField(base, index, fields[index]), steps[1:]
+		base, steps = selectNamedField(base, steps[0].GetString_().GetSval()), steps[1:]
 	}
 	return base
+}
+
+func selectNamedField(record ir.Expr, name string) ir.Expr {
+	fields := requireFields(record)
+	index := slices.IndexFunc(fields, func(field ir.Column) bool { return field.Name == name })
+	if index < 0 {
+		fail(sqlstate.UndefinedColumn, `column "%s" not found in data type %s`, name, record.GetType().Type)
+	}
+	return selectField(record, index, fields[index])
 }
 
 func analyzeSubscript(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {

@@ -126,7 +126,12 @@ func newParameterList(s *scope) *parameterList {
 
 func analyzeParameter(s *scope, node *ast.ParamRef) ir.Expr {
 	list, number := s.parameters, int(node.Number)
-	if s.location = node.Location; list == nil || number < 1 || number > maxParameterCount {
+	if s.location = node.Location; s.Variables != nil {
+		if argument := s.Variables.FindArgument(number); argument != nil {
+			return argument
+		}
+	}
+	if list == nil || s.Variables != nil || number < 1 || number > maxParameterCount {
 		fail(sqlstate.UndefinedParameter, "there is no parameter $%d", number)
 	}
 	for len(list.types) < number {

@@ -56,15 +56,17 @@ func (site *callSite) listPositions(function *builtin.Function) []int {
 }
 
 func (site *callSite) listCandidates(s *scope) (candidates []functionCandidate) {
-	name := site.name
+	var functions []*builtin.Function
 	switch findSchemaOID(s, site.schemaName) {
 	case catalog.SystemSchemaOID:
+		functions = slices.Clip(builtin.FindFunctions(site.name))
 	case catalog.InformationSchemaOID:
-		name = site.schemaName + "." + name
-	default:
-		return nil
+		functions = slices.Clip(builtin.FindFunctions(site.schemaName + "." + site.name))
 	}
-	for _, function := range builtin.FindFunctions(name) {
+	for _, routine := range s.Scope.ResolveRoutines(site.schemaName, site.name) {
+		functions = append(functions, DescribeRoutine(s.Scope.Database, routine))
+	}
+	for _, function := range functions {
 		positions := site.listPositions(function)
 		if positions == nil {
 			continue
@@ -75,11 +77,11 @@ func (site *callSite) listCandidates(s *scope) (candidates []functionCandidate) 
 				candidate.Parameters[index] = function.Variadic
 			}
 		}
-		// Of two overloads with the same parameters, the one that is not variadic wins.
+		// Of two overloads with the same parameters, the one that is not variadic wins, and else the one in the earlier schema.
 		index := slices.IndexFunc(candidates, func(other functionCandidate) bool { return slices.Equal(other.Parameters, candidate.Parameters) })
 		if index < 0 {
 			candidates = append(candidates, candidate)
-		} else if function.Variadic == nil {
+		} else if function.Variadic == nil && candidates[index].Overload.Variadic != nil {
 			candidates[index] = candidate
 		}
 	}
@@ -167,6 +169,9 @@ func (site *callSite) bindArguments(s *scope, match functionCandidate) *ir.Call 
 		for index, position := range site.listPositions(function) {
 			call.Arguments[position] = site.arguments[index]
 		}
+		if function.IsRoutine() {
+			completeRoutineCall(s, call)
+		}
 		for index, text := range function.Defaults {
 			if position := parameterCount - len(function.Defaults) + index; call.Arguments[position] == nil {
 				call.Arguments[position] = coerceImplicitly(s, newUntypedLiteral(text), function.ArgumentTypes[position], function.Name)
@@ -178,7 +183,7 @@ func (site *callSite) bindArguments(s *scope, match functionCandidate) *ir.Call 
 
 // buildCall calls a scalar function of pg_catalog.
 func buildCall(s *scope, name string, arguments ...ir.Expr) *ir.Call {
-	site := callSite{name: name, arguments: arguments}
+	site := callSite{schemaName: "pg_catalog", name: name, arguments: arguments}
 	match, _ := site.resolveFunction(s)
 	return site.bindArguments(s, match)
 }
@@ -210,7 +215,7 @@ func analyzeCallSite(s *scope, node *ast.FuncCall) *callSite {
 
 func analyzeCall(s *scope, node *ast.FuncCall) ir.Expr {
 	site := analyzeCallSite(s, node)
-	if len(site.arguments) == 1 && site.schemaName == "" && len(builtin.FindFunctions(site.name)) == 0 { // field(record) is record.field.
+	if len(site.arguments) == 1 && site.schemaName == "" && len(site.listCandidates(s)) == 0 { // field(record) is record.field.
 		for index, field := range site.arguments[0].GetType().ListFields() {
 			if field.Name == site.name && node.Over == nil && node.AggFilter == nil && node.AggOrder == nil && !node.AggDistinct {
 				return selectField(site.arguments[0], index, field)

@@ -40,10 +40,11 @@ func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 		write.InsertedColumns = append(write.InsertedColumns, column.Number-1)
 		write.Rows.Columns = append(write.Rows.Columns, write.Target.Columns[column.Number-1])
 	}
-	s.addSource(write.Target)
+	target := s.addSource(write.Target)
 	if node.OnConflictClause != nil {
 		write.OnConflict = analyzeOnConflict(s, write.Target, node.OnConflictClause)
 	}
+	target.isInsertedRow = true
 	analyzeReturning(s, write, node.ReturningClause)
 }
 

@@ -71,6 +71,8 @@ type namespaceItem struct {
 	needsQualifier bool
 	// forbidsLateral makes a reference an error while a later item of FROM is analyzed.
 	forbidsLateral bool
+	// isInsertedRow marks the table of an INSERT in RETURNING.
+	isInsertedRow bool
 	// unsupportedFeature, if set, is refused at any reference.
 	unsupportedFeature string
 }
@@ -118,7 +120,7 @@ func (item *namespaceItem) findColumn(name string, previous ir.Expr) ir.Expr {
 		}
 	}
 	if item.source != nil {
-		addSystemColumn(item.source, name)
+		addSystemColumn(item, name)
 		for index := range item.source.Columns {
 			if item.source.Columns[index].Name == name {
 				addMatch(item.source.NewRef(index))

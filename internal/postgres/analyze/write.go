@@ -69,10 +69,7 @@ func analyzeReturning(s *scope, write *ir.Write, node *ast.ReturningClause) {
 	former := &ir.Source{Name: "old", Relation: write.Target.Relation, Columns: slices.Clone(write.Target.Columns)}
 	oldItem := &namespaceItem{source: former, needsQualifier: true}
 	newItem := &namespaceItem{source: write.Target, needsQualifier: true}
-	switch write.Verb {
-	case ir.Insert:
-		oldItem.unsupportedFeature = "the old row in RETURNING of an INSERT"
-	case ir.Delete:
+	if write.Verb == ir.Delete {
 		oldItem.source, newItem.unsupportedFeature = write.Target, "the new row in RETURNING of a DELETE"
 	}
 	items := s.items
@@ -96,7 +93,7 @@ func analyzeReturning(s *scope, write *ir.Write, node *ast.ReturningClause) {
 	if write.Returning, write.Columns = analyzeTargets(s, clause{name: "RETURNING"}, node.Exprs); write.Returning == nil {
 		fail(sqlstate.SyntaxError, "RETURNING must have at least one column")
 	}
-	if s.items = items; write.Verb == ir.Update && ir.GetUsage(write.Returning...).References(former) {
+	if s.items = items; ir.GetUsage(write.Returning...).References(former) {
 		write.Former = former
 	}
 }

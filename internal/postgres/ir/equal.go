@@ -79,7 +79,9 @@ func (c *comparison) comparePointers(left, right any) (isEqual, isDecided bool) 
 	switch node := left.(type) {
 	case *types.Type:
 		return node.OID == right.(*types.Type).OID, true
-	case *builtin.Function, *builtin.Operator, *catalog.Relation:
+	case *builtin.Function:
+		return node.OID == right.(*builtin.Function).OID, true
+	case *builtin.Operator, *catalog.Relation:
 		return left == right, true
 	case *Const:
 		other := right.(*Const)

@@ -94,6 +94,9 @@ type Call struct {
 	Arguments []Expr
 	// IsSQLSyntax marks a call with a syntax of its own, such as EXTRACT(... FROM ...).
 	IsSQLSyntax bool
+	// Body is set for a user's function that is one expression. It reads the arguments from Parameters.
+	Body       Expr
+	Parameters []*Placeholder
 }
 
 // Keyword is a function without parentheses, such as CURRENT_DATE.

@@ -61,7 +61,7 @@ func IsSetFunction(expression Expr) bool {
 // IsJSONRecordFunction reports whether function makes records of JSON objects. Its last argument is the document.
 func IsJSONRecordFunction(function *builtin.Function) bool {
 	name := strings.TrimSuffix(function.Name, "set")
-	return strings.HasPrefix(name, "json") && (strings.HasSuffix(name, "_to_record") || strings.HasSuffix(name, "_populate_record"))
+	return !function.IsRoutine() && strings.HasPrefix(name, "json") && (strings.HasSuffix(name, "_to_record") || strings.HasSuffix(name, "_populate_record"))
 }
 
 // IsGroupAggregate reports whether expression is an aggregate without a window, or GROUPING.

@@ -13,9 +13,10 @@ type Column struct {
 	IsHidden bool
 }
 
-// The Numbers of the system columns ctid and tableoid.
+// The Numbers of the system columns ctid, xmax and tableoid.
 const (
 	RowIDNumber    = -1
+	LockerNumber   = -4
 	TableOIDNumber = -6
 )
 

@@ -52,7 +52,7 @@ type Write struct {
 	Assignments []Assignment
 	Where       Expr
 
-	// Former is the row before an UPDATE, if Returning reads it.
+	// Former is the row before an INSERT or an UPDATE, if Returning reads it.
 	Former    *Source
 	Returning []Expr
 	// Columns describes Returning.

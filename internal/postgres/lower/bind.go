@@ -20,6 +20,8 @@ type Inputs struct {
 	Literals []scan.Literal
 	// Buffers holds the rows of the earlier steps with OutputBuffer, by the index of the step.
 	Buffers [][]byte
+	// Row is the input of RowWrite.FindConflict.
+	Row []query.Value
 }
 
 // ConvertParameters is AppendParameters with a new slice.

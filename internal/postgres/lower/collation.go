@@ -47,7 +47,7 @@ func isStoredColumn(r *renderer, expression ir.Expr, collation types.Collation) 
 func hasNoCollation(r *renderer, expression ir.Expr) bool {
 	switch operand := ir.StripRelabeling(expression); operand.(type) {
 	case *ir.Const, *ir.Parameter, *ir.Call, *ir.Cast:
-		return r.substitutes[expression] == "" && r.substitutes[operand] == ""
+		return r.substitutes[expression] == "" && r.substitutes[operand] == "" && !isRoutineCall(operand)
 	}
 	return false
 }

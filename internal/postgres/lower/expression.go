@@ -45,6 +45,9 @@ func renderNode(r *renderer, expression ir.Expr) string {
 		if node.Function.Native != "" {
 			return renderComparison(r, node, node.Function.Native)
 		}
+		if node.Function.IsRoutine() {
+			return renderRoutineCall(r, node)
+		}
 		if ir.IsJSONRecordFunction(node.Function) {
 			return renderJSONRecord(r, node)
 		}

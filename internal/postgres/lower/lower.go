@@ -22,6 +22,7 @@ func LowerStatement(statement *ir.Statement) (*Plan, error) {
 			lowerMainWrite(p, write)
 		} else {
 			lowerSharedTables(p, statement.Query.With)
+			hoistCalls(p, statement.Query)
 			r := p.newRenderer()
 			r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
 		}
@@ -76,6 +77,7 @@ type planner struct {
 	sharedTables map[*ir.CommonTable]*sharedTable
 	// lockedRows holds the results of the locking subqueries.
 	lockedRows map[*ir.Query]buffer
+	hoistedCalls map[*ir.Call]buffer
 	// changes lists what the steps so far have done to each table.
 	changes map[catalog.OID][]tableChange
 	// columnUse is nil until getColumnUse needs it.
@@ -178,12 +180,16 @@ func (r *renderer) addBinding(key any, b binding) string {
 	return name
 }
 
-// addStep completes the step, and returns its index.
-func (r *renderer) addStep(sql string, output Output, countsRows bool) int {
+func (r *renderer) newStep(sql string, output Output, countsRows bool) Step {
 	if r.definitions != nil {
 		sql = "WITH " + joinList(r.definitions) + " " + sql
 	}
-	r.plan.Steps = append(r.plan.Steps, Step{SQL: sql, Output: output, CountsRows: countsRows, bindings: r.bindings})
+	return Step{SQL: sql, Output: output, CountsRows: countsRows, bindings: r.bindings}
+}
+
+// addStep completes the step, and returns its index.
+func (r *renderer) addStep(sql string, output Output, countsRows bool) int {
+	r.plan.Steps = append(r.plan.Steps, r.newStep(sql, output, countsRows))
 	return len(r.plan.Steps) - 1
 }
 

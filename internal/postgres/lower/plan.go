@@ -18,8 +18,11 @@ type Plan struct {
 	// PinnedLiterals holds the indexes of the literals whose text shaped the plan. The plan is valid for any
 	// other text of the remaining ones.
 	PinnedLiterals []int
-	// IsWrite says that the plan changes a table or a sequence.
-	IsWrite bool
+	// IsWrite says that the plan changes a table or a sequence. A function that it calls may still do so if not.
+	IsWrite       bool
+	ChangesTables bool
+	// HasActions says that a step has an Action. The AFTER triggers that those queue fire after the last step.
+	HasActions bool
 	// DefersForeignKeys says that several steps change tables, and that their foreign keys must hold only after the last.
 	DefersForeignKeys bool
 }
@@ -39,7 +42,9 @@ const (
 
 // Step is one statement of SQLite. A query may end with a locking clause, which package session implements.
 type Step struct {
-	SQL    string
+	SQL string
+	// Action, a *RoutineCall or a *RowWrite, replaces SQL. Package procedural runs it.
+	Action any
 	Output Output
 	// CountsRows says that the number of rows that the step changes is that of the command tag.
 	CountsRows bool

@@ -44,6 +44,8 @@ func renderFunction(r *renderer, function ir.Expr, alias string, asValue bool) (
 		table, values = renderJSONObjects(r, call), renderJSONFields(r, call, value)
 	case !ir.IsSetFunction(function):
 		table = formatRows(builtin.PackFunction+"("+renderExpr(r, function)+")", 1)
+	case isRoutineCall(function):
+		table = renderRoutineCall(r, call)
 	default:
 		if table = call.Function.FormatCall(renderList(r, call.Arguments), listTypes(call.Arguments)); len(call.Function.Columns) > 1 {
 			values = listColumns(alias, 0, len(resultType.Fields))

@@ -41,7 +41,7 @@ func renderUnchangedTests(r *renderer, relation *catalog.Relation, alias string)
 	for _, change := range r.changes[relation.OID] {
 		if change.written != nil {
 			table, columns := renderBuffer(r, *change.written, 1)
-			conditions = append(conditions, alias+".rowid NOT IN (SELECT "+columns[0]+" FROM "+table+")")
+			conditions = append(conditions, alias+".rowid NOT IN (SELECT "+columns[0]+" FROM "+table+" WHERE "+columns[0]+" IS NOT NULL)")
 		} else if change.unsupportedCause != "" {
 			refuseFeature(`using table "%s" after %s in the same statement`, relation.Name, change.unsupportedCause)
 		}
@@ -61,7 +61,8 @@ func renderFormerRows(r *renderer, source *ir.Source) string {
 		}
 		if change.former != nil {
 			table, columns := renderBuffer(r, *change.former, 1+len(storedColumns))
-			sql += " UNION ALL SELECT * FROM (SELECT " + formatOutputs(columns[1:], storedColumns, queryOptions{isTable: true}) + " FROM " + table + barrier + ")"
+			sql += " UNION ALL SELECT * FROM (SELECT " + formatOutputs(columns[1:], storedColumns, queryOptions{isTable: true}) +
+				" FROM " + table + " WHERE " + columns[0] + " IS NOT NULL" + barrier + ")"
 		}
 	}
 	return sql
@@ -123,23 +124,28 @@ type stagedWrite struct {
 	writtenInputs *projection
 }
 
+// matchSources returns a test for the columns and the whole rows of sources.
+func matchSources(sources ...*ir.Source) func(ir.Expr) bool {
+	return func(expression ir.Expr) bool {
+		reference, isReference := expression.(*ir.ColumnRef)
+		row, isRow := expression.(*ir.Row)
+		return isReference && slices.Contains(sources, reference.Source) || isRow && slices.Contains(sources, row.Source)
+	}
+}
+
 // lowerStagedWrite returns the rows of RETURNING.
 func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffer {
+	if rowWrite := planRowWrite(p, write); rowWrite != nil {
+		return lowerRowWrite(p, write, rowWrite, options)
+	}
 	w := &stagedWrite{planner: p, stagingOptions: options, write: write}
 	isDirect, localSources := hasDirectReturning(write), ir.ListSources(write.From...)
 	if write.Former != nil {
 		localSources = append(localSources, write.Former)
 	}
-	readsSource := func(sources ...*ir.Source) func(ir.Expr) bool {
-		return func(expression ir.Expr) bool {
-			reference, isReference := expression.(*ir.ColumnRef)
-			row, isRow := expression.(*ir.Row)
-			return isReference && slices.Contains(sources, reference.Source) || isRow && slices.Contains(sources, row.Source)
-		}
-	}
-	w.foundInputs, w.writtenInputs = collectOperands(nil, write.Returning, readsSource(localSources...)), &projection{expressions: write.Returning}
+	w.foundInputs, w.writtenInputs = collectOperands(nil, write.Returning, matchSources(localSources...)), &projection{expressions: write.Returning}
 	if !isDirect {
-		w.writtenInputs = collectOperands(nil, write.Returning, readsSource(write.Target))
+		w.writtenInputs = collectOperands(nil, write.Returning, matchSources(write.Target))
 	}
 	if write.Verb != ir.Insert && (options.keepsFormerRows || w.foundInputs.expressions != nil) {
 		w.addSearchStep()
@@ -239,8 +245,12 @@ func (w *stagedWrite) addReturningStep() buffer {
 			" ON " + formatColumn(alias, 1) + " = " + columns[0]
 		w.foundInputs.substituteColumns(r, listColumns(alias, 2, len(inputs)))
 	}
+	return addReturningQuery(r, write, from, w.isMain)
+}
+
+func addReturningQuery(r *renderer, write *ir.Write, from string, isMain bool) buffer {
 	output := OutputBuffer
-	if w.isMain {
+	if isMain {
 		output = OutputResult
 	}
 	return buffer{step: r.addStep("SELECT "+joinList(renderList(r, write.Returning))+" FROM "+from, output, false), columnCount: len(write.Returning)}

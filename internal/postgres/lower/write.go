@@ -11,9 +11,9 @@ import (
 )
 
 func lowerMainWrite(p *planner, write *ir.Write) {
-	p.plan.DefersForeignKeys, p.plan.IsWrite = len(p.changes) > 0, true
+	p.plan.DefersForeignKeys, p.plan.IsWrite, p.plan.ChangesTables = len(p.changes) > 0, true, true
 	needsChange := slices.ContainsFunc(write.Returning, func(output ir.Expr) bool { return ir.Contains(output, ir.IsSubquery) }) && isReadLater(p, write)
-	if needsChange || !hasDirectReturning(write) || mayUpdateTwice(write) {
+	if needsChange || planRowWrite(p, write) != nil || !hasDirectReturning(write) || mayUpdateTwice(write) {
 		lowerStagedWrite(p, write, stagingOptions{isMain: true, keepsFormerRows: needsChange})
 		return
 	}
@@ -27,7 +27,7 @@ func lowerMainWrite(p *planner, write *ir.Write) {
 
 // lowerNestedWrite adds the steps of a write in WITH, and returns the rows of its RETURNING.
 func lowerNestedWrite(p *planner, write *ir.Write) *buffer {
-	p.plan.DefersForeignKeys, p.plan.IsWrite = len(p.changes) > 0, true
+	p.plan.DefersForeignKeys, p.plan.IsWrite, p.plan.ChangesTables = len(p.changes) > 0, true, true
 	for _, table := range write.With {
 		p.sharedTables[table] = &sharedTable{}
 	}
@@ -114,12 +114,12 @@ func listAssignedValues(assignments []ir.Assignment) []ir.Expr {
 	return values
 }
 
-// renderStoredValue returns the SQL of a new value for the column of target with the given index.
-func renderStoredValue(r *renderer, target *ir.Source, index int, value ir.Expr) string {
+// renderStoredValue returns the SQL of a new value for the column of table with the given index.
+func renderStoredValue(r *renderer, table *catalog.Relation, index int, value ir.Expr) string {
 	if _, isCast := value.(*ir.Cast); isCast && isBindable(value) && asConstant(value) == nil {
-		return checkRowid(target, index, value, r.addBinding(value, compileBinding(r.planner, value)))
+		return checkRowid(table, index, value, r.addBinding(value, compileBinding(r.planner, value)))
 	}
-	return checkRowid(target, index, value, renderExpr(r, value))
+	return checkRowid(table, index, value, renderExpr(r, value))
 }
 
 func asConstant(expression ir.Expr) *ir.Const {
@@ -127,10 +127,9 @@ func asConstant(expression ir.Expr) *ir.Const {
 	return constant
 }
 
-// checkRowid makes sql, the value of a column, fail if it is NULL and the column is the rowid. value may be nil.
-func checkRowid(target *ir.Source, index int, value ir.Expr, sql string) string {
-	relation := target.Relation
-	if constant := asConstant(value); relation.RowidColumn != index+1 || constant != nil && !constant.IsNull() {
+// checkRowid makes sql, the value of a column, fail if it is NULL and the column is the rowid. relation and value may be nil.
+func checkRowid(relation *catalog.Relation, index int, value ir.Expr, sql string) string {
+	if constant := asConstant(value); relation == nil || relation.RowidColumn != index+1 || constant != nil && !constant.IsNull() {
 		return sql
 	}
 	message := fmt.Sprintf(`null value in column "%s" of relation "%s" violates not-null constraint`, relation.Columns[index].Name, relation.Name)
@@ -151,7 +150,7 @@ func formatAssignments(assignments []ir.Assignment, values []string) string {
 func renderAssignedValues(r *renderer, target *ir.Source, assignments []ir.Assignment) []string {
 	values := make([]string, len(assignments))
 	for index, assignment := range assignments {
-		values[index] = renderStoredValue(r, target, assignment.Index, assignment.Value)
+		values[index] = renderStoredValue(r, target.Relation, assignment.Index, assignment.Value)
 	}
 	return values
 }
@@ -165,7 +164,7 @@ func renderInsert(r *renderer, write *ir.Write) string {
 	for position, index := range write.InsertedColumns {
 		names[position] = catalog.GetColumnStorageName(index + 1)
 	}
-	rows := renderInsertedRows(r, write)
+	rows := renderInsertedRows(r, write, write.Target.Relation)
 	if len(names) == 0 {
 		names = []string{"rowid"}
 	}
@@ -176,15 +175,16 @@ func renderInsert(r *renderer, write *ir.Write) string {
 	return sql
 }
 
-func renderInsertedRows(r *renderer, write *ir.Write) string {
-	rows, target := write.Rows, write.Target
+// renderInsertedRows checks the rowid of checkedTable, unless that is nil.
+func renderInsertedRows(r *renderer, write *ir.Write, checkedTable *catalog.Relation) string {
+	rows := write.Rows
 	if len(write.InsertedColumns) == 0 && rows.Values != nil {
 		return "VALUES " + joinList(slices.Repeat([]string{"(NULL)"}, len(rows.Values)))
 	}
 	values, from := renderPackedValues(r, rows.Values)
 	if rows.Values != nil && from == "" {
 		return renderValuesList(rows.Values, func(position int, value ir.Expr) string {
-			return renderStoredValue(r, target, write.InsertedColumns[position], value)
+			return renderStoredValue(r, checkedTable, write.InsertedColumns[position], value)
 		})
 	}
 	if from == "" {
@@ -194,13 +194,13 @@ func renderInsertedRows(r *renderer, write *ir.Write) string {
 		values = renderList(r, rows.Select.Targets)
 	}
 	for position, index := range write.InsertedColumns {
-		values[position] = checkRowid(target, index, nil, values[position])
+		values[position] = checkRowid(checkedTable, index, nil, values[position])
 	}
 	// Without WHERE, SQLite would read ON CONFLICT as the condition of a join.
 	return "SELECT " + formatTargets(values) + " FROM " + from + " WHERE 1"
 }
 
-func renderOnConflict(r *renderer, write *ir.Write) (sql string) {
+func renderOnConflict(r *renderer, write *ir.Write) string {
 	conflict, action := write.OnConflict, " DO NOTHING"
 	if conflict.Excluded != nil {
 		if mayUpdateTwice(write) && readsTable(r.planner, write.Target.Relation, append(listAssignedValues(conflict.Assignments), conflict.Where)) {
@@ -210,6 +210,10 @@ func renderOnConflict(r *renderer, write *ir.Write) (sql string) {
 		action = " DO UPDATE SET " + renderAssignments(r, write.Target, conflict.Assignments) +
 			formatClause("WHERE", renderFilter(r, ir.SplitConjunction(conflict.Where)))
 	}
+	return formatConflictClauses(conflict, action)
+}
+
+func formatConflictClauses(conflict *ir.OnConflict, action string) (sql string) {
 	if conflict.Arbiters == nil {
 		return " ON CONFLICT" + action
 	}

@@ -1,0 +1,246 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/analyze"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/procedural"
+	"quorate/internal/postgres/types"
+	"quorate/internal/sql/sqlstate"
+)
+
+const invalidFunctionDefinition sqlstate.Code = "42P13"
+
+var parameterModes = map[ast.FunctionParameterMode]catalog.ParameterMode{
+	ast.FunctionParameterMode_FUNC_PARAM_DEFAULT: catalog.ModeIn, ast.FunctionParameterMode_FUNC_PARAM_IN: catalog.ModeIn,
+	ast.FunctionParameterMode_FUNC_PARAM_OUT: catalog.ModeOut, ast.FunctionParameterMode_FUNC_PARAM_INOUT: catalog.ModeInOut,
+	ast.FunctionParameterMode_FUNC_PARAM_TABLE: catalog.ModeTable,
+}
+
+// resolveRoutineType accepts the given pseudo-types.
+func resolveRoutineType(c *change, name *ast.TypeName, pseudoTypes ...*types.Type) *types.Type {
+	plain := &ast.TypeName{Names: name.Names, PctType: name.PctType, Typmods: name.Typmods, ArrayBounds: name.ArrayBounds, Location: name.Location}
+	resolved := checkResult(analyze.ResolveType(c.getContext(), plain)).Type
+	refuseIf(!slices.Contains(pseudoTypes, resolved) && (resolved.Kind == types.KindPseudo || !resolved.IsSupported()), "a function with the type "+resolved.SQLName)
+	return resolved
+}
+
+func defineParameters(c *change, routine *catalog.Routine, nodes []*ast.Node) {
+	hasDefault := false
+	for _, node := range nodes {
+		definition := node.GetFunctionParameter()
+		parameterType := resolveRoutineType(c, definition.ArgType)
+		parameter := catalog.RoutineParameter{Name: definition.Name, Type: parameterType.OID, Mode: parameterModes[definition.Mode]}
+		refuseIf(parameter.Mode == "", "a VARIADIC parameter")
+		if slices.ContainsFunc(routine.Parameters, func(other catalog.RoutineParameter) bool {
+			return parameter.Name != "" && other.Name == parameter.Name && (other.IsInput() == parameter.IsInput() || routine.Language != catalog.LanguageSQL)
+		}) {
+			fail(invalidFunctionDefinition, `parameter name "%s" used more than once`, parameter.Name)
+		}
+		switch {
+		case definition.Defexpr != nil && !parameter.IsInput():
+			fail(invalidFunctionDefinition, "only input parameters can have default values")
+		case definition.Defexpr != nil:
+			value := c.analyzeExpression(nil, definition.Defexpr, "DEFAULT expression")
+			parameter.Default, hasDefault = c.storeExpression(checkResult(analyze.CoerceAssignment(c.getContext(), value, ir.NewTyped(parameterType), parameter.Name))), true
+		case hasDefault && parameter.IsInput():
+			fail(invalidFunctionDefinition, "input parameters after one with a default value must also have defaults")
+		}
+		routine.Parameters = append(routine.Parameters, parameter)
+	}
+}
+
+func defineResult(c *change, routine *catalog.Routine, declared *ast.TypeName) {
+	if outputs := routine.ListOutputs(); len(outputs) == 1 {
+		routine.Result = outputs[0].Type
+	} else if len(outputs) > 1 {
+		routine.Result = types.Record.OID
+	}
+	if declared != nil {
+		result := resolveRoutineType(c, declared, types.Void, types.Record, types.Trigger)
+		if routine.Result != 0 && routine.Result != result.OID {
+			fail(invalidFunctionDefinition, "function result type must be %s because of OUT parameters", c.Scope.FormatType(routine.Result, catalog.NoModifier))
+		}
+		routine.Result, routine.ReturnsSet = result.OID, declared.Setof
+	}
+	switch {
+	case routine.Result == 0:
+		fail(invalidFunctionDefinition, "function result type must be specified")
+	case routine.Result == types.Trigger.OID && (routine.Language == catalog.LanguageSQL || routine.Parameters != nil):
+		fail(invalidFunctionDefinition, "a trigger function cannot be in SQL or have declared arguments")
+	}
+}
+
+func applyRoutineOption(routine *catalog.Routine, option *ast.DefElem) {
+	text := option.Arg.GetString_().GetSval()
+	switch option.Defname {
+	case "as":
+		routine.Body = listStrings(option.Arg.GetList().GetItems())[0]
+	case "language":
+		routine.Language = strings.ToLower(text)
+		refuseIf(routine.Language != catalog.LanguageSQL && routine.Language != catalog.LanguageProcedural, "the language "+text)
+	case "volatility":
+		routine.Volatility = text[:1]
+	case "parallel":
+		routine.Parallelism = text[:1]
+	case "strict":
+		routine.IsStrict = option.Arg.GetBoolean().GetBoolval()
+	case "security":
+		routine.IsSecurityDefiner = option.Arg.GetBoolean().GetBoolval()
+	case "set":
+		setting := option.Arg.GetVariableSetStmt()
+		refuseIf(setting.Name != "search_path" || setting.Kind != ast.VariableSetKind_VAR_SET_VALUE, "a setting of a function other than SET search_path TO")
+		routine.SearchPath = []string{}
+		for _, value := range setting.Args {
+			routine.SearchPath = append(routine.SearchPath, value.GetAConst().GetSval().GetSval())
+		}
+	case "cost", "rows", "leakproof": // They concern only PostgreSQL's planner.
+	default:
+		refuse("the option " + option.Defname + " of a function")
+	}
+}
+
+func listInputTypes(routine *catalog.Routine) (oids []catalog.OID) {
+	for _, input := range routine.ListInputs() {
+		oids = append(oids, input.Type)
+	}
+	return oids
+}
+
+// findOverload returns the routine with the schema, the name and the input types of routine, or nil.
+func findOverload(c *change, routine *catalog.Routine) *catalog.Routine {
+	for _, other := range c.Scope.ResolveRoutines(c.Scope.FindSchemaByOID(routine.Schema).Name, routine.Name) {
+		if slices.Equal(listInputTypes(other), listInputTypes(routine)) {
+			return other
+		}
+	}
+	return nil
+}
+
+func createRoutine(c *change, statement *ast.CreateFunctionStmt) string {
+	refuseIf(statement.IsProcedure, "CREATE PROCEDURE")
+	refuseIf(statement.SqlBody != nil, "a function body that is not a string")
+	name := newRangeVar(listStrings(statement.Funcname))
+	routine := &catalog.Routine{Header: catalog.Header{Name: name.Relname, Schema: c.resolveCreationSchema(name)}, Volatility: "v", Parallelism: "u"}
+	for _, option := range statement.Options {
+		applyRoutineOption(routine, option.GetDefElem())
+	}
+	if routine.Language == "" {
+		fail(invalidFunctionDefinition, "no language specified")
+	}
+	defineParameters(c, routine, statement.Parameters)
+	defineResult(c, routine, statement.ReturnType)
+	checkError(procedural.CheckBody(routine))
+	switch previous := findOverload(c, routine); {
+	case previous == nil:
+		routine.OID = c.Scope.AllocateOID()
+	case !statement.Replace:
+		fail("42723", `function "%s" already exists with same argument types`, routine.Name)
+	default:
+		checkReplacement(c, previous, routine)
+		routine.OID, routine.Comment = previous.OID, previous.Comment
+	}
+	c.putObject(routine)
+	return "CREATE FUNCTION"
+}
+
+func checkReplacement(c *change, previous, routine *catalog.Routine) {
+	hasSameOutputs := slices.EqualFunc(previous.ListOutputs(), routine.ListOutputs(), func(left, right catalog.RoutineParameter) bool {
+		return left.Name == right.Name && left.Type == right.Type
+	})
+	if previous.Result != routine.Result || previous.ReturnsSet != routine.ReturnsSet || routine.Result == types.Record.OID && !hasSameOutputs {
+		fail(invalidFunctionDefinition, "cannot change return type of existing function")
+	}
+	for index, input := range previous.ListInputs() {
+		if next := routine.ListInputs()[index]; input.Name != "" && input.Name != next.Name || input.Default != nil && next.Default == nil {
+			fail(invalidFunctionDefinition, `cannot change the name or remove the default of input parameter %d`, index+1)
+		}
+	}
+	// SQLite's definitions of checks, generated columns and indexes have the body inlined.
+	usesRoutine := func(stored *catalog.Expression) bool {
+		return stored != nil && slices.Contains(stored.References, catalog.Reference{OID: previous.OID})
+	}
+	for _, user := range c.Scope.ListDependents(previous.OID) {
+		relation, isRelation := user.(*catalog.Relation)
+		refuseIf(isRelation && (previous.Body != routine.Body || previous.IsStrict != routine.IsStrict) && (relation.Index != nil ||
+			slices.ContainsFunc(relation.Constraints, func(constraint catalog.Constraint) bool { return usesRoutine(constraint.Check) }) ||
+			slices.ContainsFunc(relation.Columns, func(column catalog.Column) bool { return usesRoutine(column.Generated) })),
+			"replacing a function that an index, a check or a generated column uses")
+	}
+}
+
+// findRoutine returns nil if the routine does not exist and isOptional is set.
+func findRoutine(c *change, signature *ast.ObjectWithArgs, isOptional bool) *catalog.Routine {
+	name := newRangeVar(listStrings(signature.Objname))
+	overloads := c.Scope.ResolveRoutines(name.Schemaname, name.Relname)
+	if overloads != nil && !signature.ArgsUnspecified {
+		var inputs []catalog.OID
+		for _, argument := range signature.Objargs {
+			inputs = append(inputs, checkResult(analyze.ResolveType(c.getContext(), argument.GetTypeName())).Type.OID)
+		}
+		overloads = slices.DeleteFunc(overloads, func(routine *catalog.Routine) bool { return !slices.Equal(listInputTypes(routine), inputs) })
+	}
+	switch {
+	case len(overloads) == 0:
+		c.failOrSkip(isOptional, sqlstate.UndefinedFunction, "function %s does not exist", formatRangeVar(name))
+		return nil
+	case len(overloads) > 1 && signature.ArgsUnspecified:
+		fail(sqlstate.AmbiguousFunction, `function name "%s" is not unique`, formatRangeVar(name))
+	}
+	return overloads[0]
+}
+
+func describeRoutine(c *change, routine *catalog.Routine) string {
+	var names []string
+	for _, oid := range listInputTypes(routine) {
+		names = append(names, c.Scope.FormatType(oid, catalog.NoModifier))
+	}
+	return "function " + routine.Name + "(" + strings.Join(names, ",") + ")"
+}
+
+// findRoutineObject returns the function or the trigger that node names, or nil if isOptional skips it.
+func findRoutineObject(c *change, objectType ast.ObjectType, node *ast.Node, isOptional bool) catalog.Object {
+	if objectType != ast.ObjectType_OBJECT_TRIGGER {
+		if routine := findRoutine(c, node.GetObjectWithArgs(), isOptional); routine != nil {
+			return routine
+		}
+		return nil
+	}
+	parts := listStrings(node.GetList().GetItems())
+	if table := c.findRelation(newRangeVar(parts[:len(parts)-1]), isOptional); table != nil {
+		if trigger := findTrigger(c, table, parts[len(parts)-1]); trigger != nil {
+			return trigger
+		}
+		c.failOrSkip(isOptional, sqlstate.UndefinedObject, `trigger "%s" for table "%s" does not exist`, parts[len(parts)-1], table.Name)
+	}
+	return nil
+}
+
+func setRoutineComment(c *change, statement *ast.CommentStmt) {
+	var copied catalog.Object
+	switch object := findRoutineObject(c, statement.Objtype, statement.Object, false).(type) {
+	case *catalog.Routine:
+		copied = new(*object)
+	case *catalog.Trigger:
+		copied = new(*object)
+	}
+	copied.GetHeader().Comment = statement.Comment
+	c.putObject(copied)
+}
+
+// addRoutineUse adds user, if it is a function or a trigger that has a reference to dropped.
+func (r *removal) addRoutineUse(user catalog.Object, dropped part, matches func(catalog.Reference) bool) {
+	trigger, isTrigger := user.(*catalog.Trigger)
+	if _, isRoutine := user.(*catalog.Routine); !isRoutine && !isTrigger || !slices.ContainsFunc(user.ListReferences(), matches) {
+		return
+	}
+	if isTrigger && dropped == (part{oid: trigger.Table}) {
+		dropped = part{}
+	}
+	r.addPart(part{oid: user.GetHeader().OID}, dropped)
+}

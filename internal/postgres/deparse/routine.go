@@ -1,0 +1,31 @@
+package deparse
+
+import (
+	"slices"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/ir"
+)
+
+// FormatTriggerCondition prints the WHEN condition of a trigger, whose columns need the names of their rows.
+func (o Options) FormatTriggerCondition(condition ir.Expr) (Result, error) {
+	p := o.newPrinter()
+	p.qualifiesColumns = true
+	p.printExpression(condition, false)
+	return p.finish()
+}
+
+// printFunctionName adds the schema of a user's function unless that is the first match in the search path.
+func (p *printer) printFunctionName(function *builtin.Function) {
+	routine := p.Scope.FindRoutineByOID(function.OID)
+	if routine == nil {
+		p.writeName(function.Name)
+		return
+	}
+	p.addReference(routine.OID, 0)
+	if len(builtin.FindFunctions(routine.Name)) > 0 || !slices.Contains(p.Scope.ResolveRoutines("", routine.Name), routine) {
+		p.writeName(p.Scope.FindSchemaByOID(routine.Schema).Name)
+		p.write(".")
+	}
+	p.writeName(routine.Name)
+}

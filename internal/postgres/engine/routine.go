@@ -1,0 +1,147 @@
+package engine
+
+import (
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/procedural"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+func init() {
+	callRoutine := func(c *builtin.Call, arguments []query.Value) ([]byte, error) {
+		e, isRunning := c.Session.(*Executor)
+		if !isRunning {
+			return nil, query.NewSQLError(sqlstate.FeatureNotSupported, "a user's function cannot run outside of a statement")
+		}
+		return e.routines.CallNested(catalog.OID(arguments[0].Integer()), arguments[1:])
+	}
+	builtin.CallRoutine.Scalar = func(c *builtin.Call, arguments []query.Value) (query.Value, error) {
+		packed, err := callRoutine(c, arguments)
+		row, _ := types.CutRow(nil, packed)
+		return append(row, query.Value{})[0], err
+	}
+	builtin.CallVolatileRoutine.Scalar = builtin.CallRoutine.Scalar
+	builtin.CallSetRoutine.OpenRows = func(c *builtin.Call, arguments []query.Value) (builtin.RowSource, error) {
+		packed, err := callRoutine(c, arguments)
+		return builtin.OpenPackedRows(packed), err
+	}
+}
+
+// SavepointConnection is the part of Connection that the exception handlers of routines need.
+type SavepointConnection interface {
+	// SetSavepoint follows RequestAccess. EndSavepoint ends the innermost savepoint.
+	SetSavepoint() error
+	EndSavepoint(rollsBack bool) error
+}
+
+// routineHost implements procedural.Host.
+type routineHost struct{ *Executor }
+
+var _ procedural.Host = routineHost{}
+
+func (h routineHost) GetValues() *types.Context { return &h.environment.Context }
+
+// rowVisitor is a query.ResultWriter that passes the rows to a function.
+type rowVisitor struct {
+	visit   func(row []query.Value) error
+	failure error
+}
+
+func (*rowVisitor) BeginRows([]query.Column) error   { return nil }
+func (*rowVisitor) EndStatement(query.Outcome) error { return nil }
+
+func (v *rowVisitor) WriteRow(row []query.Value) error {
+	v.failure = v.visit(row)
+	return v.failure
+}
+
+func (h routineHost) RunSQL(sql string, arguments []query.Value, isNested bool, visit func(row []query.Value) error) (changedRowCount int64, err error) {
+	if isNested {
+		return 0, h.connection.ForEachRow(sql, arguments, visit)
+	}
+	visitor := rowVisitor{visit: visit}
+	if changedRowCount, err = h.connection.RunStep(sql, arguments, &visitor); visitor.failure != nil {
+		return 0, visitor.failure
+	} else if err != nil {
+		return 0, h.explainError(err)
+	}
+	return changedRowCount, nil
+}
+
+func (h routineHost) BeginWrite(verb string, isNested bool) error {
+	if !isNested {
+		h.Violations.startWrite(true)
+		return h.requestAccess(AccessRows, verb)
+	}
+	if !h.hasAccess {
+		return query.NewSQLError(sqlstate.FeatureNotSupported, "drawing from a sequence in a function that another function of a query calls is not supported")
+	}
+	return nil
+}
+
+func (h routineHost) RunDefinition(sql string, node *ast.Node) error {
+	outer, inner := h.statement, *h.statement
+	inner.SQL, inner.Parameters, inner.ParameterTypes, h.statement = sql, nil, nil, &inner
+	defer func() { h.statement = outer }()
+	var err error
+	if block := node.GetDoStmt(); block != nil {
+		err = h.runBlock(block)
+	} else {
+		_, err = h.runDefinition(node)
+	}
+	if err != nil {
+		return h.explainError(err)
+	}
+	return h.reloadCatalog()
+}
+
+// reloadCatalog follows a change of the definitions in the middle of a statement.
+func (h routineHost) reloadCatalog() (err error) {
+	h.ForgetSchema()
+	if h.catalog, err = loadCatalog(h.connection); err != nil {
+		h.catalog = nil
+		return err
+	}
+	return h.resolveNames(h.statement.Settings)
+}
+
+func (h routineHost) SetSavepoint() error { return h.connection.SetSavepoint() }
+
+func (h routineHost) EndSavepoint(rollsBack bool) error {
+	if err := h.connection.EndSavepoint(rollsBack); err != nil || !rollsBack {
+		return err
+	}
+	h.Violations.endStatement()
+	if h.Violations.startWrite(true); h.catalog == nil { // The rollback may have undone a definition.
+		return h.reloadCatalog()
+	}
+	return nil
+}
+
+func (h routineHost) AddNotice(notice query.Notice) {
+	const maxNoticeCount, maxMessageBytes = 1000, 8192
+	if effects := h.getEffects(); len(effects.Notices) < maxNoticeCount {
+		for _, text := range []*string{&notice.Message, &notice.Detail, &notice.Hint} {
+			*text = types.TruncateName(*text, maxMessageBytes)
+		}
+		effects.Notices = append(effects.Notices, notice)
+	}
+}
+
+// runBlock implements DO.
+func (e *Executor) runBlock(statement *ast.DoStmt) error {
+	body := ""
+	for _, node := range statement.Args {
+		option := node.GetDefElem()
+		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
+			body = text
+		} else if text != catalog.LanguageProcedural {
+			return query.NewSQLError(sqlstate.FeatureNotSupported, `language "%s" is not supported in DO`, text)
+		}
+	}
+	return e.routines.RunBlock(body)
+}

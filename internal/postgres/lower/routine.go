@@ -1,0 +1,119 @@
+package lower
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+)
+
+// RoutineCall is the Action of a step that calls a function once. Each of its rows has one result.
+type RoutineCall struct {
+	Routine catalog.OID
+	// ArgumentStep has one row with the arguments.
+	ArgumentStep int
+}
+
+func isRoutineCall(expression ir.Expr) bool {
+	call, isCall := expression.(*ir.Call)
+	return isCall && call.Function.IsRoutine()
+}
+
+// hoistCalls gives steps of their own to the volatile functions that the statement q calls exactly once. Only such a
+// function can change tables, because SQLite runs any other inside a statement.
+func hoistCalls(p *planner, q *ir.Query) {
+	s := q.Select
+	if s == nil {
+		return
+	}
+	roots := s.Targets
+	if s.From != nil || s.Where != nil || s.IsGrouped || q.Limit != nil || q.Offset != nil {
+		roots = nil
+	}
+	for _, source := range ir.ListSources(s.From...) {
+		if roots = slices.Concat(roots, source.Functions); s.IsImplicit {
+			hoistCalls(p, source.Query)
+		}
+	}
+	var walker ir.Walker
+	walker.VisitExpr = func(expression ir.Expr) bool {
+		switch node := expression.(type) {
+		case *ir.Call:
+			if _, isHoisted := p.hoistedCalls[node]; isHoisted || !isRoutineCall(node) || node.Function.Volatility != builtin.Volatile {
+				return !isHoisted
+			}
+			if ir.GetUsage(node).FreeSources != nil || slices.ContainsFunc(node.Arguments, func(argument ir.Expr) bool { return ir.Contains(argument, ir.IsSetFunction) }) {
+				return false
+			}
+			for _, argument := range node.Arguments {
+				walker.WalkExpr(argument)
+			}
+			addCallSteps(p, node)
+		case *ir.Cast, *ir.Field, *ir.Test, *ir.Row: // They evaluate all of their operands.
+			return true
+		case *ir.Logical:
+			return node.Operator == ir.Not
+		}
+		return false
+	}
+	for _, root := range roots {
+		walker.WalkExpr(root)
+	}
+}
+
+func addCallSteps(p *planner, call *ir.Call) {
+	r := p.newRenderer()
+	arguments := r.addStep("SELECT "+formatTargets(renderList(r, call.Arguments)), OutputBuffer, false)
+	if p.hoistedCalls == nil {
+		p.hoistedCalls = map[*ir.Call]buffer{}
+	}
+	p.hoistedCalls[call] = buffer{step: p.addAction(&RoutineCall{call.Function.OID, arguments}, false), columnCount: 1}
+}
+
+func (p *planner) addAction(action any, countsRows bool) int {
+	p.plan.Steps, p.plan.HasActions = append(p.plan.Steps, Step{Action: action, Output: OutputBuffer, CountsRows: countsRows}), true
+	return len(p.plan.Steps) - 1
+}
+
+// renderRoutineCall returns the value of call, or the table of its values if it returns a set.
+func renderRoutineCall(r *renderer, call *ir.Call) string {
+	function := call.Function
+	if rows, isHoisted := r.hoistedCalls[call]; isHoisted {
+		table := formatRows(r.addBinding(rows, bindBuffer(rows.step)), 1)
+		if ir.IsSetFunction(call) {
+			return table
+		}
+		return "(SELECT c0 FROM " + table + ")"
+	}
+	arguments := renderList(r, call.Arguments)
+	if call.Body != nil && !ir.GetUsage(call.Arguments...).IsVolatile {
+		return renderInlinedBody(r, call, arguments)
+	}
+	if r.isSchema {
+		refuseFeature("function %s, which is not one SQL expression, in a definition", function.Name)
+	}
+	// The statement must be a write before it starts, for the function to draw from a sequence.
+	if body := strings.ToLower(r.statement.Database.FindRoutineByOID(function.OID).Body); strings.Contains(body, "nextval") || strings.Contains(body, "setval") {
+		r.plan.IsWrite = true
+	}
+	helper := builtin.CallRoutine
+	if ir.IsSetFunction(call) {
+		helper = builtin.CallSetRoutine
+	} else if function.Volatility == builtin.Volatile {
+		helper = builtin.CallVolatileRoutine
+	}
+	return helper.FormatCall(append([]string{formatOID(function.OID)}, arguments...), nil)
+}
+
+func renderInlinedBody(r *renderer, call *ir.Call, arguments []string) string {
+	for index, parameter := range call.Parameters {
+		r.setSubstitute(parameter, arguments[index])
+	}
+	body := renderExpr(r, call.Body)
+	if call.Function.IsStrict && len(arguments) > 0 {
+		return "CASE WHEN " + strings.Join(arguments, " IS NOT NULL AND ") + " IS NOT NULL THEN " + body + " END"
+	}
+	return body
+}

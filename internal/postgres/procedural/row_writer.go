@@ -1,0 +1,283 @@
+package procedural
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// rowWriter runs a lower.RowWrite.
+type rowWriter struct {
+	*Runner
+	*lower.RowWrite
+	inputs   *lower.Inputs
+	output   []byte
+	rowCount int64
+	// writtenRowids holds the rows that ON CONFLICT DO UPDATE may not update.
+	writtenRowids map[int64]bool
+}
+
+func (w *rowWriter) writeRows() error {
+	w.writeDepth++
+	defer func() { w.writeDepth-- }()
+	if err := w.handleStatementTriggers(true); err != nil {
+		return err
+	}
+	for rest := w.inputs.Buffers[w.RowStep]; len(rest) > 0; {
+		var input []query.Value
+		input, rest = types.CutRow(nil, rest)
+		former, current, err := w.writeRow(input)
+		if err != nil {
+			return err
+		}
+		if former == nil && current == nil {
+			continue
+		}
+		if w.rowCount++; w.HasOutput {
+			var carried []query.Value
+			if w.Event != catalog.EventInsert {
+				carried = input[1+len(w.Columns):]
+			}
+			if w.output, err = appendRow(w.output, slices.Concat(w.fillRow(current), w.fillRow(former), carried)...); err != nil {
+				return err
+			}
+		}
+	}
+	return w.handleStatementTriggers(false)
+}
+
+// fillRow returns a copy of a stored row, or nulls for nil.
+func (w *rowWriter) fillRow(row []query.Value) []query.Value {
+	filled := make([]query.Value, 1+len(w.Table.Columns))
+	copy(filled, row)
+	return filled
+}
+
+// handleStatementTriggers fires the BEFORE triggers of the statement, or queues its AFTER triggers.
+func (w *rowWriter) handleStatementTriggers(isBefore bool) error {
+	var calls []firing
+	for _, trigger := range w.Triggers {
+		calls = append(calls, firing{trigger: trigger, table: w.Table, event: w.Event})
+	}
+	ownCount := len(calls)
+	for _, trigger := range w.UpdateTriggers {
+		calls = append(calls, firing{trigger: trigger, table: w.Table, event: catalog.EventUpdate})
+	}
+	if !isBefore {
+		calls = slices.Concat(calls[ownCount:], calls[:ownCount])
+	}
+	for _, call := range calls {
+		if call.trigger.IsRowLevel || call.trigger.IsBefore != isBefore {
+			continue
+		}
+		isMet, err := w.meetsCondition(call)
+		if isMet && isBefore {
+			_, err = w.fireTrigger(call)
+		} else if isMet {
+			err = w.queueFiring(call)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fireBefore returns the row to write, which is the former one for a deletion, or nil if a trigger skips the write.
+func (w *rowWriter) fireBefore(triggers []*catalog.Trigger, event catalog.TriggerEvent, former, current []query.Value) ([]query.Value, error) {
+	for _, trigger := range triggers {
+		if !trigger.IsBefore || !trigger.IsRowLevel {
+			continue
+		}
+		call := firing{trigger, w.Table, event, former, current}
+		if isMet, err := w.meetsCondition(call); err != nil {
+			return nil, err
+		} else if !isMet {
+			continue
+		}
+		returned, err := w.fireTrigger(call)
+		if returned == nil {
+			return nil, err
+		}
+		if current != nil {
+			current = returned
+		}
+	}
+	if current == nil {
+		return former, nil
+	}
+	return current, nil
+}
+
+func (w *rowWriter) queueAfter(triggers []*catalog.Trigger, event catalog.TriggerEvent, former, current []query.Value) error {
+	for _, trigger := range triggers {
+		if trigger.IsBefore || !trigger.IsRowLevel {
+			continue
+		}
+		call := firing{trigger, w.Table, event, former, current}
+		isMet, err := w.meetsCondition(call)
+		if isMet {
+			err = w.queueFiring(call)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryRow returns a copy of the only row of sql, or nil.
+func (w *rowWriter) queryRow(sql string, arguments ...query.Value) (row []query.Value, err error) {
+	_, err = w.Host.RunSQL(sql, arguments, false, func(values []query.Value) error {
+		row = copyRow(values)
+		return nil
+	})
+	return row, err
+}
+
+// writeRow returns the stored rows before and after the write. Both are nil if nothing has changed.
+func (w *rowWriter) writeRow(input []query.Value) (former, current []query.Value, err error) {
+	switch w.Event {
+	case catalog.EventInsert:
+		return w.insertRow(input)
+	case catalog.EventUpdate:
+		return w.updateRow(w.Triggers, input[0], w.Columns, input[1:])
+	}
+	former, err = w.deleteRow(input[0])
+	return former, nil, err
+}
+
+func (w *rowWriter) insertRow(values []query.Value) (former, current []query.Value, err error) {
+	proposed := w.fillRow(nil)
+	for position, number := range w.Columns {
+		proposed[number] = values[position]
+	}
+	if proposed, err = w.fireBefore(w.Triggers, catalog.EventInsert, nil, proposed); proposed == nil {
+		return nil, nil, err
+	}
+	for position, number := range w.Columns {
+		values[position] = proposed[number]
+	}
+	current, err = w.queryRow(w.InsertSQL, values[:len(w.Columns)]...)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case current != nil:
+		err = w.queueAfter(w.Triggers, catalog.EventInsert, nil, current)
+	case w.FindConflict != nil:
+		former, current, err = w.updateConflictingRow(proposed)
+	}
+	if w.FindConflict != nil && current != nil {
+		if w.writtenRowids == nil {
+			w.writtenRowids = map[int64]bool{}
+		}
+		w.writtenRowids[current[0].Integer()] = true
+	}
+	return former, current, err
+}
+
+func (w *rowWriter) updateConflictingRow(proposed []query.Value) (former, current []query.Value, err error) {
+	w.inputs.Row = proposed
+	packed, _, err := w.runStep(w.FindConflict, w.inputs)
+	found, _ := types.CutRow(nil, packed)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case found == nil:
+		return nil, nil, query.NewSQLError(sqlstate.FeatureNotSupported, "a conflict in several partial indexes is not supported together with triggers")
+	case w.writtenRowids[found[0].Integer()]:
+		return nil, nil, query.NewSQLError(sqlstate.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+	case found[1].Integer() == 0:
+		return nil, nil, nil
+	}
+	return w.updateRow(w.UpdateTriggers, found[0], w.UpdatedColumns, found[2:])
+}
+
+func areIdentical(left, right query.Value) bool {
+	return left.Kind() == right.Kind() && left.Integer() == right.Integer() && bytes.Equal(left.Bytes(), right.Bytes())
+}
+
+func (w *rowWriter) updateRow(triggers []*catalog.Trigger, rowid query.Value, assigned []int, values []query.Value) (former, current []query.Value, err error) {
+	if former, err = w.queryRow(w.SelectSQL, rowid); former == nil {
+		return nil, nil, err
+	}
+	proposed := w.fillRow(former)
+	for position, number := range assigned {
+		proposed[number] = values[position]
+	}
+	if proposed, err = w.fireBefore(triggers, catalog.EventUpdate, former, proposed); proposed == nil {
+		return nil, nil, err
+	}
+	var numbers []int
+	arguments, isChanged := []query.Value{rowid}, func(number int) bool { return !areIdentical(former[number], proposed[number]) }
+	for index := range w.Table.Columns {
+		if column := &w.Table.Columns[index]; !column.IsDropped && column.Generated == nil && (slices.Contains(assigned, column.Number) || isChanged(column.Number)) {
+			numbers, arguments = append(numbers, column.Number), append(arguments, proposed[column.Number])
+		}
+	}
+	for _, key := range w.TriggeredKeys {
+		if slices.ContainsFunc(key.ForeignKey.Columns, isChanged) {
+			return nil, nil, query.NewSQLError(sqlstate.FeatureNotSupported, `an ON UPDATE action of foreign key "%s" that fires triggers is not supported`, key.Name)
+		}
+	}
+	if current, err = w.queryRow(w.FormatUpdate(numbers), arguments...); current == nil {
+		return nil, nil, err
+	}
+	return former, current, w.queueAfter(triggers, catalog.EventUpdate, former, current)
+}
+
+func (w *rowWriter) deleteRow(rowid query.Value) (former []query.Value, err error) {
+	key := rowKey{w.Table.OID, rowid.Integer()}
+	if slices.Contains(w.deletions, key) { // The row references itself, directly or not.
+		return nil, nil
+	}
+	if former, err = w.queryRow(w.SelectSQL, rowid); former == nil {
+		return nil, err
+	}
+	if former, err = w.fireBefore(w.Triggers, catalog.EventDelete, former, nil); former == nil {
+		return nil, err
+	}
+	if len(w.deletions) == maxCallDepth {
+		return nil, query.NewSQLError(sqlstate.StatementTooComplex, "stack depth limit exceeded")
+	}
+	w.deletions = append(w.deletions, key)
+	for index := 0; index < len(w.TriggeredKeys) && err == nil; index++ {
+		err = w.runDeleteAction(w.TriggeredKeys[index], former)
+	}
+	if w.deletions = w.deletions[:len(w.deletions)-1]; err != nil {
+		return nil, err
+	}
+	if former, err = w.queryRow(w.DeleteSQL, rowid); former == nil {
+		return nil, err
+	}
+	return former, w.queueAfter(w.Triggers, catalog.EventDelete, former, nil)
+}
+
+// runDeleteAction runs the ON DELETE action of key as a statement, since SQLite's own action would fire no trigger.
+func (w *rowWriter) runDeleteAction(key catalog.TableConstraint, parent []query.Value) error {
+	scope, f := w.Host.GetScope(), w.newHelperFrame(key.Table)
+	var arguments variableStack
+	var terms, assignments []string
+	for index, number := range key.ForeignKey.Columns {
+		name, parameter := types.QuoteIdentifier(key.Table.GetColumn(key.Columns[index]).Name), "$"+strconv.Itoa(index+1)
+		arguments = append(arguments, variable{name: parameter, declared: ir.NewTyped(scope.GetType(w.Table.GetColumn(number).Type)), value: parent[number]})
+		terms, assignments = append(terms, name+" = "+parameter), append(assignments, name+" = "+strings.TrimPrefix(key.ForeignKey.OnDelete.GetKeywords(), "SET "))
+	}
+	table := types.QuoteIdentifier(scope.FindSchemaByOID(key.Table.Schema).Name) + "." + types.QuoteIdentifier(key.Table.Name)
+	sql := fmt.Sprintf("UPDATE %s SET %s", table, strings.Join(assignments, ", "))
+	if key.ForeignKey.OnDelete == catalog.ActionCascade {
+		sql = "DELETE FROM " + table
+	}
+	f.keepsQueue = true
+	_, err := f.runCached(key.Constraint, sql+" WHERE "+strings.Join(terms, " AND "), arguments, conversion{})
+	return err
+}
