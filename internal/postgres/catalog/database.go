@@ -23,6 +23,8 @@ type Database struct {
 	dependents map[OID][]OID
 	// owners holds the object of each secondary OID: a row type, an array type or a constraint.
 	owners map[OID]OID
+	// routines holds the overloads of each name.
+	routines map[string][]*Routine
 	// storages holds the relation of each storage.
 	storages map[OID]OID
 	// tablesByConstraint holds, sorted, the tables that have a constraint of each name. The slices are shared too.
@@ -39,6 +41,8 @@ const (
 	schemaNamespace namespace = iota
 	relationNamespace
 	typeNamespace
+	// unnamedNamespace holds the routines and triggers, whose names are not unique.
+	unnamedNamespace
 )
 
 type objectName struct {
@@ -55,6 +59,8 @@ func getObjectName(object Object) objectName {
 		name.namespace = relationNamespace
 	case *UserType:
 		name.namespace = typeNamespace
+	case *Routine, *Trigger:
+		name = objectName{namespace: unnamedNamespace}
 	}
 	return name
 }
@@ -78,7 +84,7 @@ func listSecondaryOIDs(object Object) []OID {
 func newDatabase(header Header) *Database {
 	return &Database{
 		Header: header, objects: map[OID]Object{}, names: map[objectName]Object{}, dependents: map[OID][]OID{}, owners: map[OID]OID{},
-		storages: map[OID]OID{}, tablesByConstraint: map[string][]OID{}, NextOID: FirstUserOID,
+		storages: map[OID]OID{}, tablesByConstraint: map[string][]OID{}, NextOID: FirstUserOID, routines: map[string][]*Routine{},
 	}
 }
 
@@ -86,6 +92,7 @@ func (d *Database) clone() *Database {
 	return &Database{
 		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
 		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs,
+		routines: maps.Clone(d.routines),
 	}
 }
 
@@ -138,6 +145,7 @@ func (d *Database) updateLists(object Object, update func([]OID, OID) []OID) {
 }
 
 func (d *Database) addObject(object Object) {
+	d.indexRoutine(object)
 	oid := object.GetHeader().OID
 	d.objects[oid], d.names[getObjectName(object)] = object, object
 	for _, secondary := range listSecondaryOIDs(object) {
@@ -154,6 +162,7 @@ func (d *Database) removeObject(oid OID) {
 	if object == nil {
 		return
 	}
+	d.unindexRoutine(object)
 	delete(d.objects, oid)
 	delete(d.names, getObjectName(object))
 	for _, secondary := range listSecondaryOIDs(object) {

@@ -33,6 +33,8 @@ const (
 	rowSchema   = "schema"
 	rowRelation = "relation"
 	rowType     = "type"
+	rowRoutine  = "routine"
+	rowTrigger  = "trigger"
 )
 
 // RowKey identifies a row of TableName. OID is 0 for a database, and both fields are 0 for the catalog.
@@ -94,6 +96,10 @@ func (e *Editor) getDefinition(key RowKey) (kind string, definition any) {
 		return rowRelation, object
 	case *UserType:
 		return rowType, object
+	case *Routine:
+		return rowRoutine, object
+	case *Trigger:
+		return rowTrigger, object
 	}
 	return "", nil
 }
@@ -167,6 +173,10 @@ func decodeObject(row *Row) (object Object, err error) {
 		object = &Relation{}
 	case rowType:
 		object = &UserType{}
+	case rowRoutine:
+		object = &Routine{}
+	case rowTrigger:
+		object = &Trigger{}
 	default:
 		return nil, fmt.Errorf("its kind is unknown")
 	}

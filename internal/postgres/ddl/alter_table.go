@@ -91,9 +91,13 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		c.editRelation(table.OID, func(table *catalog.Relation) {
 			table.SkipsForeignKeys = action.Subtype == ast.AlterTableType_AT_DisableTrigAll
 		})
+		switchTriggers(c, table.OID, "", action.Subtype == ast.AlterTableType_AT_DisableTrigAll)
+	case ast.AlterTableType_AT_EnableTrig, ast.AlterTableType_AT_EnableTrigUser:
+		switchTriggers(c, table.OID, action.Name, false)
+	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
+		switchTriggers(c, table.OID, action.Name, true)
 	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged, ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster,
-		ast.AlterTableType_AT_DisableRowSecurity, ast.AlterTableType_AT_NoForceRowSecurity,
-		ast.AlterTableType_AT_EnableTrigUser, ast.AlterTableType_AT_DisableTrigUser:
+		ast.AlterTableType_AT_DisableRowSecurity, ast.AlterTableType_AT_NoForceRowSecurity:
 	default:
 		refuse("ALTER TABLE with the action " + name)
 	}

@@ -130,7 +130,7 @@ func analyzeConversion(c *change, table *catalog.Relation, column *catalog.Colum
 func checkConvertible(c *change, table *catalog.Relation, column *catalog.Column) {
 	reference := catalog.Reference{OID: table.OID, Column: column.Number}
 	for _, dependent := range c.Scope.ListDependents(table.OID) {
-		if view := dependent.(*catalog.Relation); view.Query != nil && slices.Contains(view.Query.References, reference) {
+		if view, isRelation := dependent.(*catalog.Relation); isRelation && view.Query != nil && slices.Contains(view.Query.References, reference) {
 			checkError(query.NewSQLError(sqlstate.FeatureNotSupported, "cannot alter type of a column used by a view or rule").
 				WithDetail(`rule _RETURN on view %s depends on column "%s"`, c.Scope.FormatRelation(view), column.Name))
 		}

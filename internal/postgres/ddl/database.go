@@ -112,6 +112,8 @@ func alterOwner(c *change, statement *ast.AlterOwnerStmt) string {
 	switch name := statement.Object.GetString_().GetSval(); statement.ObjectType {
 	case ast.ObjectType_OBJECT_SCHEMA:
 		c.resolveSchema(name)
+	case ast.ObjectType_OBJECT_FUNCTION:
+		findRoutine(c, statement.Object.GetObjectWithArgs(), false)
 	case ast.ObjectType_OBJECT_DATABASE:
 		findOtherDatabase(c, name, false)
 	case ast.ObjectType_OBJECT_TYPE:

@@ -82,10 +82,13 @@ func (r *removal) addDependents(dropped part) {
 	default:
 		oids := listObjectOIDs(object)
 		for _, user := range listUsers(r.change, object) {
+			matches := func(reference catalog.Reference) bool {
+				return slices.Contains(oids, reference.OID) && (dropped.column == 0 || reference.Column == dropped.column)
+			}
 			if relation, isRelation := user.(*catalog.Relation); isRelation {
-				r.addUses(relation, dropped, func(reference catalog.Reference) bool {
-					return slices.Contains(oids, reference.OID) && (dropped.column == 0 || reference.Column == dropped.column)
-				})
+				r.addUses(relation, dropped, matches)
+			} else {
+				r.addRoutineUse(user, dropped, matches)
 			}
 		}
 	}
@@ -130,6 +133,10 @@ func (c *change) describePart(described part) string {
 	switch object := c.Scope.FindObject(described.oid).(type) {
 	case *catalog.Schema:
 		return "schema " + object.Name
+	case *catalog.Routine:
+		return describeRoutine(c, object)
+	case *catalog.Trigger:
+		return "trigger " + object.Name + " on " + c.describePart(part{oid: object.Table})
 	case *catalog.UserType:
 		return "type " + c.Scope.FormatType(object.OID, catalog.NoModifier)
 	}
@@ -229,6 +236,10 @@ func findDroppedObject(c *change, statement *ast.DropStmt, node *ast.Node) catal
 	case statement.RemoveType == ast.ObjectType_OBJECT_TYPE:
 		if enum := c.findUserType(listStrings(node.GetTypeName().GetNames()), statement.MissingOk); enum != nil {
 			return enum.OID
+		}
+	case statement.RemoveType == ast.ObjectType_OBJECT_FUNCTION || statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER:
+		if object := findRoutineObject(c, statement.RemoveType, node, statement.MissingOk); object != nil {
+			return object.GetHeader().OID
 		}
 	case statement.RemoveType == ast.ObjectType_OBJECT_SCHEMA:
 		name := node.GetString_().GetSval()

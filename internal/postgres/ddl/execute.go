@@ -106,6 +106,10 @@ func editCatalog(c *change, node *ast.Node) string {
 		return createView(c, statement.ViewStmt)
 	case *ast.Node_CreateEnumStmt:
 		return createEnum(c, statement.CreateEnumStmt)
+	case *ast.Node_CreateFunctionStmt:
+		return createRoutine(c, statement.CreateFunctionStmt)
+	case *ast.Node_CreateTrigStmt:
+		return createTrigger(c, statement.CreateTrigStmt)
 	case *ast.Node_CreateExtensionStmt:
 		return createExtension(c, statement.CreateExtensionStmt)
 	case *ast.Node_AlterTableStmt:

@@ -133,6 +133,9 @@ func mapExpressions(relation *catalog.Relation, convert func(table catalog.OID, 
 // with the current ones.
 func reprintDefinitions(c *change, objects []catalog.Object) {
 	for _, object := range objects {
+		if trigger, isTrigger := object.(*catalog.Trigger); isTrigger {
+			reprintTrigger(c, trigger)
+		}
 		current := c.getRelation(object.GetHeader().OID)
 		if current == nil {
 			continue

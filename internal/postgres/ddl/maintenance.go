@@ -42,7 +42,7 @@ func truncateTables(c *change, statement *ast.TruncateStmt) string {
 			c.work.truncatedTables[oid] = true
 		}
 		for _, dependent := range c.Scope.ListDependents(oid) {
-			if sequence := dependent.(*catalog.Relation); sequence.Sequence != nil && statement.RestartSeqs {
+			if sequence, isRelation := dependent.(*catalog.Relation); isRelation && sequence.Sequence != nil && statement.RestartSeqs {
 				restartSequence(c, sequence, sequence.Sequence.Start)
 			}
 		}

@@ -173,7 +173,7 @@ func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 	}
 	var users []catalog.Object
 	for _, user := range listUsers(c, relation) {
-		if moved := user.(*catalog.Relation); moved == relation || moved.Sequence != nil || moved.Index != nil && moved.Index.Table == relation.OID {
+		if moved, isRelation := user.(*catalog.Relation); isRelation && (moved == relation || moved.Sequence != nil || moved.Index != nil && moved.Index.Table == relation.OID) {
 			placeRelation(c, moved, resolveTarget(moved.Name), moved.Name)
 			users = append(users, listUsers(c, moved)...)
 		}
@@ -198,6 +198,8 @@ func setComment(c *change, statement *ast.CommentStmt) string {
 		enum := new(*c.findUserType(listStrings(statement.Object.GetTypeName().GetNames()), false))
 		enum.Comment = text
 		c.putObject(enum)
+	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_TRIGGER:
+		setRoutineComment(c, statement)
 	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_TABCONSTRAINT:
 		if len(parts) < 2 {
 			fail(sqlstate.SyntaxError, "column name must be qualified")

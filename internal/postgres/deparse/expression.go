@@ -151,7 +151,7 @@ func (p *printer) printCall(call *ir.Call) {
 		})
 	case call.IsSQLSyntax && p.printSQLSyntax(call):
 	default:
-		p.writeName(call.Function.Name)
+		p.printFunctionName(call.Function)
 		p.write("(")
 		p.printFunctionArguments(call.Function.Variadic, arguments)
 		p.write(")")

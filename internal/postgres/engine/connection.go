@@ -22,6 +22,7 @@ const (
 
 // Connection is a SQLite connection in a transaction, during one statement of a client.
 type Connection interface {
+	SavepointConnection
 	// RequestAccess must precede any change. It fails if the statement may not make it. If the statement fails later, the
 	// transaction is left as it was before this call.
 	RequestAccess(access Access) error

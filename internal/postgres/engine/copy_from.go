@@ -106,6 +106,9 @@ func (e *Executor) runCopy(statement *ast.CopyStmt, results query.ResultWriter) 
 	if err != nil {
 		return 0, err
 	}
+	if len(e.names.scope.ListFiredTriggers(table.OID, catalog.EventInsert, nil)) > 0 {
+		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "COPY FROM into a table with INSERT triggers is not supported")
+	}
 	sql, err := e.formatCopyInsert(table, columns)
 	if err == nil {
 		err = e.requestAccess(AccessRows, "COPY FROM")

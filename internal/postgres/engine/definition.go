@@ -43,7 +43,7 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 		return query.Outcome{}, err
 	}
 	if len(result.Notices) > 0 {
-		e.getEffects().Notices = result.Notices
+		e.getEffects().Notices = append(e.getEffects().Notices, result.Notices...)
 	}
 	outcome := query.Outcome{Tag: result.Tag}
 	if result.Insert != nil {

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/introspect"
 	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/procedural"
 	"quorate/internal/postgres/scan"
 	"quorate/internal/postgres/settings"
 	"quorate/internal/postgres/types"
@@ -33,8 +34,10 @@ type Executor struct {
 	// formatSource is the origin of environment.Settings.
 	formatSource *query.Settings
 	transaction  transactionState
+	routines     procedural.Runner
 
-	// The remaining fields belong to the running statement.
+	// The remaining fields belong to the running statement. hasAccess says that requestAccess has succeeded.
+	hasAccess                    bool
 	statement                    *query.Statement
 	effects                      *query.Effects
 	sequences                    sequenceRun
@@ -67,7 +70,7 @@ type transactionState struct {
 func NewExecutor(connection Connection) *Executor {
 	e := &Executor{connection: connection}
 	e.environment.Session, e.environment.Catalog = e, introspect.Resolver{Scope: &e.names.scope}
-	e.sequences.executor, e.Violations.executor = e, e
+	e.sequences.executor, e.Violations.executor, e.routines.Host = e, e, routineHost{e}
 	return e
 }
 
@@ -172,6 +175,8 @@ func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.
 // endStatement drops the references to the request.
 func (e *Executor) endStatement() {
 	e.statement, e.planInputs, e.delivery.results, e.sequences.inputs.Logged = nil, lower.Inputs{}, nil, nil
+	e.hasAccess = false
+	e.routines.Reset()
 	clear(e.literalBuffer)
 	clear(e.valueBuffer)
 	clear(e.parameterBuffer)
@@ -219,6 +224,8 @@ func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, erro
 		return query.Outcome{Tag: "COPY", RowsAffected: rowCount}, err
 	case *ast.Node_ConstraintsSetStmt:
 		return query.Outcome{Tag: "SET CONSTRAINTS"}, e.setConstraints(statement.ConstraintsSetStmt)
+	case *ast.Node_DoStmt:
+		return query.Outcome{Tag: "DO"}, e.runBlock(statement.DoStmt)
 	case *ast.Node_LockStmt:
 		return query.Outcome{Tag: "LOCK TABLE"}, e.lockTables(statement.LockStmt)
 	}
@@ -229,6 +236,7 @@ func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, erro
 func (e *Executor) requestAccess(access Access, verb string) error {
 	const codeReadOnly, codeAuth = 8, 23
 	err := e.connection.RequestAccess(access)
+	e.hasAccess = e.hasAccess || err == nil
 	switch refusal, _ := errors.AsType[*query.Error](err); {
 	case refusal != nil && refusal.SQLiteCode == codeReadOnly:
 		converted := query.NewSQLError(sqlstate.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", verb)
@@ -268,6 +276,16 @@ func (e *Executor) runSteps(plan boundPlan, inputs *lower.Inputs, results query.
 	}
 	for index := range plan.Steps {
 		step := &plan.Steps[index]
+		if step.Action != nil {
+			e.Violations.startWrite(true)
+			changedRowCount, err := e.routines.RunAction(plan.Plan, index, inputs)
+			if err != nil {
+				return 0, err
+			} else if step.CountsRows {
+				rowCount += changedRowCount
+			}
+			continue
+		}
 		if e.valueBuffer, err = step.Bind(e.valueBuffer[:0], inputs); err != nil {
 			return 0, err
 		}
@@ -281,6 +299,11 @@ func (e *Executor) runSteps(plan boundPlan, inputs *lower.Inputs, results query.
 		}
 		if step.Output == lower.OutputBuffer {
 			inputs.Buffers[index], e.delivery.packed = e.delivery.packed, nil
+		}
+	}
+	if plan.HasActions {
+		if err := e.routines.FireTriggers(); err != nil {
+			return 0, err
 		}
 	}
 	return rowCount, e.checkImmediateKeys()

@@ -201,7 +201,7 @@ func findSerialSequence(c *call) any {
 		return nil
 	}
 	for _, dependent := range c.scope.ListDependents(table.OID) {
-		if sequence := dependent.(*catalog.Relation); sequence.Sequence != nil && sequence.Sequence.Owner.Column == column.Number {
+		if sequence, isRelation := dependent.(*catalog.Relation); isRelation && sequence.Sequence != nil && sequence.Sequence.Owner.Column == column.Number {
 			return c.scope.QualifyName(sequence.Schema, sequence.Name)
 		}
 	}

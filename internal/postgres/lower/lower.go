@@ -76,7 +76,7 @@ type planner struct {
 	// sharedTables holds the common tables of the outermost WITH, which any step may read.
 	sharedTables map[*ir.CommonTable]*sharedTable
 	// lockedRows holds the results of the locking subqueries.
-	lockedRows map[*ir.Query]buffer
+	lockedRows   map[*ir.Query]buffer
 	hoistedCalls map[*ir.Call]buffer
 	// changes lists what the steps so far have done to each table.
 	changes map[catalog.OID][]tableChange

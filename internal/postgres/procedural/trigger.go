@@ -113,7 +113,9 @@ func (f *frame) declareRows(call firing) {
 }
 
 // newHelperFrame returns a frame for SQL that belongs to no routine, and whose names have their schemas.
-func (r *Runner) newHelperFrame(table *catalog.Relation) *frame { return r.newFrame(helperRoutine, table.OID) }
+func (r *Runner) newHelperFrame(table *catalog.Relation) *frame {
+	return r.newFrame(helperRoutine, table.OID)
+}
 
 var helperRoutine = &compiledRoutine{Routine: &catalog.Routine{Language: catalog.LanguageSQL, SearchPath: []string{}}, program: &program{}}
 

@@ -1,6 +1,5 @@
 package session
 
-
 // blockSavepoint undoes a block of PL/pgSQL. It is always inside statementSavepoint and those of the client.
 const blockSavepoint = "quorate_block"
 
@@ -42,4 +41,3 @@ func (c *postgresConnection) EndSavepoint(rollsBack bool) (err error) {
 	}
 	return err
 }
-
