@@ -3,6 +3,7 @@ package builtin
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -87,6 +88,10 @@ func (s *arrayStack) GetResult(c *Call) (Value, error) {
 	return c.returnArray(&result)
 }
 
+// expandArray is the function of information_schema that JDBC's driver calls.
+var expandArray = newHelper(16033, "_pg_expandarray", Function{Kind: KindSetReturning, IsStrict: true, ArgumentTypes: []*types.Type{types.AnyArray}, Result: types.Record,
+	Columns: []types.Field{{Name: "x", Type: types.AnyElement, Modifier: types.NoModifier}, {Name: "n", Type: types.Int4, Modifier: types.NoModifier}}})
+
 func (t *table) addArrayFunctions() {
 	MakeArray.Scalar = func(c *Call, a []Value) (Value, error) {
 		array := types.NewArray(c.Types[0], a)
@@ -119,6 +124,24 @@ func (t *table) addArrayFunctions() {
 		return reorderItems(c, a[0], func(_ types.Collation, items [][]byte) { slices.Reverse(items) })
 	})
 	t.addScalar("array_sort", sortArray)
+	t.addScalar("array_shuffle", shuffleArray)
+	t.addScalar("width_bucket(anycompatible,anycompatiblearray)", func(_ *Call, a []Value) (Value, error) {
+		thresholds, err := readList(a[1])
+		if err == nil && slices.ContainsFunc(thresholds, isNull) {
+			err = query.NewSQLError(sqlstate.NullValueNotAllowed, "thresholds array must not contain NULLs")
+		}
+		collation := types.DecodeArray(a[1]).Collation
+		return newIntegerResult(int64(sort.Search(len(thresholds), func(index int) bool { return collation.CompareValues(a[0], thresholds[index]) < 0 })), err)
+	})
+	expandArray.OpenRows = func(_ *Call, a []Value) (RowSource, error) {
+		var values []Value
+		array := types.DecodeArray(a[0])
+		for index, element := range array.IterateElements() {
+			values = append(values, element, query.NewInteger(int64(index+1)))
+		}
+		return newTableSource(values, 2), nil
+	}
+	t.functionsByName["information_schema."+expandArray.Name] = []*Function{expandArray}
 	t.addRows("unnest(anyarray)", func(_ *Call, a []Value) (RowSource, error) {
 		rest, row := types.DecodeArray(a[0]).Elements, make([]Value, 1)
 		return func() ([]Value, error) {
@@ -188,6 +211,9 @@ func newQuantifier(decisiveResult bool) Scalar {
 		if err != nil || isNull(a[1]) {
 			return Value{}, err
 		}
+		if holds, isNative := orderTests[operator.Native]; isNative && !isNull(a[0]) {
+			return compareElements(a[0], a[1], holds, decisiveResult), nil
+		}
 		c.Types = append(c.Types[:1], c.Types[1].Element.GetBase())
 		array, operands, result := types.DecodeArray(a[1]), []Value{a[0], {}}, types.NewBool(!decisiveResult)
 		for _, operands[1] = range array.IterateElements() {
@@ -200,6 +226,18 @@ func newQuantifier(decisiveResult bool) Scalar {
 		}
 		return result, nil
 	}
+}
+
+func compareElements(value, arrayValue Value, holds [3]bool, decisiveResult bool) Value {
+	array, result := types.DecodeArray(arrayValue), types.NewBool(!decisiveResult)
+	for _, element := range array.IterateElements() {
+		if isNull(element) {
+			result = element
+		} else if holds[array.Collation.CompareValues(value, element)+1] == decisiveResult {
+			return types.NewBool(decisiveResult)
+		}
+	}
+	return result
 }
 
 func insertElement(c *Call, value, element Value, arrayType *types.Type, isAppended bool) (Value, error) {
@@ -306,135 +344,4 @@ func fillArray(c *Call, a []Value) (Value, error) {
 	}
 	array.Elements = slices.Repeat(element, array.CountElements())
 	return c.returnArray(&array)
-}
-
-// replaceElements takes (array, element[, replacement]), and removes the element without a replacement.
-func replaceElements(c *Call, a []Value) (Value, error) {
-	array := types.DecodeArray(a[0])
-	if len(array.Elements) == 0 {
-		return a[0], nil
-	}
-	if len(a) == 2 && len(array.Dimensions()) > 1 {
-		return Value{}, newRefusal("removing elements from multidimensional arrays is not supported")
-	}
-	var elements []byte
-	dimensions := slices.Clone(array.Dimensions())
-	for _, element := range array.IterateElements() {
-		switch {
-		case len(elements) > query.MaxValueBytes:
-		case array.Collation.CompareValues(element, a[1]) != 0:
-			elements = types.AppendPacked(elements, element)
-		case len(a) == 3:
-			elements = types.AppendPacked(elements, a[2])
-		default:
-			dimensions[0].Length--
-		}
-	}
-	array.Elements = elements
-	_ = array.SetDimensions(dimensions...) // They have not grown.
-	return c.returnArray(&array)
-}
-
-// findPositions takes (array, element[, first subscript]).
-func findPositions(_ *Call, a []Value, findsAll bool) (Value, error) {
-	array := types.DecodeArray(a[0])
-	switch {
-	case isNull(a[0]):
-		return Value{}, nil
-	case len(array.Dimensions()) > 1:
-		return Value{}, newRefusal("searching for elements in multidimensional arrays is not supported")
-	case len(a) == 3 && isNull(a[2]) && len(array.Elements) > 0:
-		return Value{}, query.NewSQLError(sqlstate.NullValueNotAllowed, "initial position must not be null")
-	}
-	var positions []Value
-	for index, element := range array.IterateElements() {
-		position := query.NewInteger(int64(array.Dimensions()[0].Lower) + int64(index))
-		if array.Collation.CompareValues(element, a[1]) == 0 && position.Integer() >= getOptional(a, 2, position).Integer() {
-			if positions = append(positions, position); !findsAll {
-				return position, nil
-			}
-		}
-	}
-	if !findsAll {
-		return Value{}, nil
-	}
-	return types.NewArray(types.Int4, positions), nil
-}
-
-// containsElements reports whether container has all, or else any, of the elements of other. NULL equals nothing.
-func containsElements(container, other Value, needsAll bool) bool {
-	array, expected := types.DecodeArray(container), types.DecodeArray(other)
-	contains := func(element Value) bool {
-		for _, candidate := range array.IterateElements() {
-			if array.Collation.CompareValues(candidate, element) == 0 {
-				return true
-			}
-		}
-		return false
-	}
-	const minSortedCount = 16 // A function cannot be canceled, so it must not be quadratic.
-	if array.CountElements() >= minSortedCount && expected.CountElements() >= minSortedCount {
-		sorted := make([]Value, 0, array.CountElements())
-		for _, candidate := range array.IterateElements() {
-			sorted = append(sorted, candidate)
-		}
-		slices.SortFunc(sorted, array.Collation.CompareValues)
-		contains = func(element Value) bool {
-			_, found := slices.BinarySearchFunc(sorted, element, array.Collation.CompareValues)
-			return found
-		}
-	}
-	for _, element := range expected.IterateElements() {
-		if isFound := !isNull(element) && contains(element); isFound != needsAll {
-			return isFound
-		}
-	}
-	return needsAll
-}
-
-// reorderItems lets reorder permute the packed items of the first dimension.
-func reorderItems(c *Call, value Value, reorder func(types.Collation, [][]byte)) (Value, error) {
-	array := types.DecodeArray(value)
-	if len(array.Elements) == 0 {
-		return value, nil
-	}
-	items, rest := make([][]byte, array.Dimensions()[0].Length), array.Elements
-	for index := range items {
-		items[index], rest = cutElements(rest, array.CountElements()/len(items))
-	}
-	reorder(array.Collation, items)
-	array.Elements = slices.Concat(items...)
-	return c.returnArray(&array)
-}
-
-// sortArray takes (array[, isDescending[, nullsFirst]]).
-func sortArray(c *Call, a []Value) (Value, error) {
-	isDescending := getOptional(a, 1, Value{}).Integer() != 0
-	nullsFirst := getOptional(a, 2, types.NewBool(isDescending)).Integer() != 0
-	array := types.DecodeArray(a[0])
-	isFlat := len(array.Dimensions()) == 1
-	return reorderItems(c, a[0], func(collation types.Collation, items [][]byte) {
-		slices.SortStableFunc(items, func(left, right []byte) (order int) {
-			var leftElement, rightElement Value
-			for order == 0 && len(left) > 0 {
-				leftElement, left = types.CutPacked(left)
-				rightElement, right = types.CutPacked(right)
-				order = collation.CompareValues(leftElement, rightElement)
-			}
-			if hasNull := isFlat && (isNull(leftElement) || isNull(rightElement)); hasNull && nullsFirst || !hasNull && isDescending {
-				return -order
-			}
-			return order
-		})
-	})
-}
-
-func hasNullElement(value Value) bool {
-	array := types.DecodeArray(value)
-	for _, element := range array.IterateElements() {
-		if isNull(element) {
-			return true
-		}
-	}
-	return false
 }

@@ -3,6 +3,7 @@ package builtin
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/template"
@@ -25,6 +26,8 @@ type Call struct {
 	Types []*types.Type
 	// FillRandom supplies random bytes that a repeated run of the statement draws again.
 	FillRandom func(destination []byte)
+	// Sleep ends early with an error if the statement is interrupted.
+	Sleep func(time.Duration) error
 
 	buffer []byte
 	// uuidCount counts the calls of uuidv7 since StartStatement.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"quorate/internal/postgres/jsonb"
-	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -38,7 +37,7 @@ func (t *table) addJSONEditing() {
 	})
 	t.addScalar("jsonb_delete(jsonb,text)", func(c *Call, a []Value) (Value, error) { return deleteKeys(c, a[0].Bytes(), a[1:]) })
 	t.addScalar("jsonb_delete(jsonb,_text)", func(c *Call, a []Value) (Value, error) {
-		keys, err := readTextList(a[1])
+		keys, err := readList(a[1])
 		if err != nil {
 			return Value{}, err
 		}
@@ -118,17 +117,6 @@ func appendWithoutNulls(output []byte, v jsonValue, stripsArrays bool) []byte {
 	return append(output, brackets[1])
 }
 
-func readTextList(value Value) (texts []Value, _ error) {
-	array := types.DecodeArray(value)
-	if len(array.Dimensions()) > 1 {
-		return nil, newSubscriptError("wrong number of array subscripts")
-	}
-	for _, element := range array.IterateElements() {
-		texts = append(texts, element)
-	}
-	return texts, nil
-}
-
 // deleteKeys removes the members of an object, or the strings of an array, that equal one of keys.
 func deleteKeys(c *Call, document jsonb.Document, keys []Value) (Value, error) {
 	if document.IsScalar() {
@@ -157,7 +145,7 @@ type pathEdit struct {
 // apply takes (document, path).
 func (e pathEdit) apply(c *Call, a []Value) (Value, error) {
 	document := jsonb.Document(a[0].Bytes())
-	path, err := readTextList(a[1])
+	path, err := readList(a[1])
 	switch {
 	case err != nil:
 		return Value{}, err

@@ -176,7 +176,10 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 		if text == "" || r.random.IntN(3) > 0 {
 			text = candidates[r.random.IntN(len(candidates))]
 		}
-		if value, err := t.ParseText(&r.call.Context, []byte(text)); err == nil && !isOversized(f, value, t) {
+		if strings.Contains(f.Name, "regex") && t == types.Text && index < 2 && r.random.IntN(3) > 0 {
+			text = []string{mutateSample(r.random, []string{"abcabc", "aab bca", "aaa", "abab c"}[r.random.IntN(4)]), generatePattern(r.random, 2)}[index]
+		}
+		if value, err := t.ParseText(&r.call.Context, []byte(text)); err == nil && !isOversized(f, value, t) && text != "-nan" {
 			return value, []byte(text)
 		}
 	}

@@ -59,12 +59,16 @@ func readRegexCall(f *Function, a []Value) (call regexCall, err error) {
 	return call, err
 }
 
-func (call regexCall) startSearch() (*regex.Search, error) {
+func (call regexCall) startSearch(returnsGroups bool) (*regex.Search, error) {
 	offset := types.FindCharacterOffset(call.text, int(call.start-1))
 	if call.start > 1 && int(call.start-1) > utf8.RuneCount(call.text) {
 		offset++
 	}
-	return call.NewSearch(call.text, offset)
+	for rest, hasEscape := call.replacement, true; hasEscape && !returnsGroups; {
+		_, rest, hasEscape = bytes.Cut(rest, []byte(`\`))
+		returnsGroups = len(rest) > 0 && isDigit(rest[0])
+	}
+	return call.NewSearch(call.text, offset, returnsGroups || call.group > 0)
 }
 
 // findOccurrence returns the offsets of the selected group of the selected match, which are negative if it is absent.
@@ -109,7 +113,8 @@ func (t *table) addRegularExpressions() {
 			if err != nil {
 				return Value{}, err
 			}
-			return newBool(expression.Match(a[0].Bytes()) != isNegated)
+			isMatch, err := expression.Match(a[0].Bytes())
+			return types.NewBool(isMatch != isNegated), err
 		})
 	}
 	for _, f := range t.matchFunctions("regexp_like") {
@@ -118,7 +123,8 @@ func (t *table) addRegularExpressions() {
 			if err != nil {
 				return Value{}, err
 			}
-			return newBool(call.Match(call.text))
+			isMatch, err := call.Match(call.text)
+			return types.NewBool(isMatch), err
 		}
 	}
 	findSubstring := func(_ *Call, call regexCall, search *regex.Search) (Value, error) {
@@ -180,7 +186,7 @@ func startRegexCall(f *Function, a []Value) (regexCall, *regex.Search, error) {
 	if err != nil {
 		return call, nil, err
 	}
-	search, err := call.startSearch()
+	search, err := call.startSearch(f.Name == "substring" || strings.HasPrefix(f.Name, "regexp_match"))
 	return call, search, err
 }
 

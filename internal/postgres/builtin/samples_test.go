@@ -63,6 +63,7 @@ var textSamples = func() map[string]string {
 		"timezone:0 date_trunc:2 date_add:2 date_subtract:2 make_timestamptz:6 generate_series:3": "UTC|america/new_york|Asia/Kolkata|Australia/Lord_Howe|EST|CEST|MSK|UTC+3|+05:30|-8|EST5EDT|" +
 			"CET-1CEST,M3.5.0,M10.5.0/3|<+02>-02|nowhere",
 		"regex:1 substring:1": `|a|b*|^a|c$|(a)(b)?|(a|ab)(c|bc)?|\w+|\s*|[a-c]+|[^,]*|,|.|l+?|(.*?) |\yw|\mw\w+\M|(?i)ABC|[[:upper:]]|x{2}|l{1,2}|(|a**|[b-a]|\q|(a)\1|é|^|$|(?n)^b|***=\`,
+		"parse_ident:0":       `a.B|"a""B" . c |a.|.a|a b|f(x)|""|"a|é$1|1a|`,
 		"regex:flags":         "|g|i|gi|n|x|z", "similar_to_escape:1 like_escape:1": `|\|a|é|ab`,
 		"to_char:1 to_date:1 to_timestamp:1": timeTemplates, "to_char:number to_number:1": numberTemplates,
 		"to_date:0 to_timestamp:0": "2024-02-29|2024-02-29 13:45:56|05 Dec 2000|December 5, 2000|20240229|2024-060|11:05 PM|2023-02-29|24-1-5|2024-02-29T13:45:56.789+05:30| 2024/ 2/3|2024|12.02.1999|x|",
@@ -134,6 +135,26 @@ func generateSample(random *rand.Rand, t *types.Type) string {
 		return fmt.Sprintf("%d mons %d days %s%s.%s secs", random.IntN(60)-20, random.IntN(100)-30, sign, generateDigits(7), generateDigits(6))
 	}
 	return ""
+}
+
+// generatePattern returns a random regular expression over the letters of "abcabc".
+func generatePattern(random *rand.Rand, depth int) (pattern string) {
+	choose := func(items string) string { return splitSamples(items)[random.IntN(strings.Count(items, "|")+1)] }
+	for range 1 + random.IntN(3) {
+		switch choice := random.IntN(12); {
+		case choice < 3 && depth > 0:
+			pattern += choose("(|(|(?:") + generatePattern(random, depth-1) + ")" + choose("|||*|+|?|{2}|*?")
+		case choice < 4 && depth > 0:
+			pattern += "(" + generatePattern(random, depth-1) + "|" + generatePattern(random, depth-1) + ")" + choose("|||*|+")
+		case choice < 5 && depth > 0:
+			pattern += choose("(?=|(?!|(?<=|(?<!") + generatePattern(random, 0) + ")"
+		case choice < 6:
+			pattern += choose(`^|$|\y|\m|\M|\1`)
+		default:
+			pattern += choose(`a|b|c|.|[ab]|[^a]|\w| `) + choose("||||*|+|?|{1,2}|*?|+?")
+		}
+	}
+	return pattern
 }
 
 // mutateSample deletes, inserts or replaces one character.

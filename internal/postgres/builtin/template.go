@@ -20,6 +20,18 @@ func (t *table) addTemplates() {
 			return format(c, a[0], valueType, aliasText(a[1]))
 		}
 	}
+	t.addScalar("to_number", func(c *Call, a []Value) (Value, error) {
+		format, err := c.lastNumberTemplate.load(aliasText(a[1]), template.ParseNumberTemplate)
+		if err != nil || len(a[1].Bytes()) == 0 {
+			return Value{}, err
+		}
+		text, precision, scale := format.ReadNumber(aliasText(a[0]))
+		number, err := types.Numeric.ParseText(&c.Context, text)
+		if err != nil {
+			return Value{}, err
+		}
+		return c.returnNumeric(types.GetNumeric(number).Constrain(precision, scale))
+	})
 	for _, f := range t.matchFunctions("to_date to_timestamp(text,text)") {
 		f.Scalar = func(c *Call, a []Value) (Value, error) {
 			format, err := c.lastTimeTemplate.load(aliasText(a[1]), template.ParseTimeTemplate)

@@ -2,10 +2,14 @@ package builtin
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"quorate/internal/postgres/numeric"
@@ -55,6 +59,19 @@ func (t *table) addTextFormatting() {
 			mask := uint64(math.MaxUint64) >> (64 - 8*f.ArgumentTypes[0].Length)
 			f.Scalar = func(c *Call, a []Value) (Value, error) {
 				return c.returnText(strconv.AppendUint(c.getBuffer(), uint64(a[0].Integer())&mask, radix))
+			}
+		}
+	}
+	t.addScalar("parse_ident", parseQualifiedName)
+	t.addScalar("pg_input_is_valid", func(c *Call, a []Value) (Value, error) {
+		failure, err := checkInput(c, a[0], a[1])
+		return types.NewBool(failure == nil), err
+	})
+	for _, f := range t.functions {
+		if strings.HasSuffix(f.Name, "send") && len(f.ArgumentTypes) == 1 && f.ArgumentTypes[0].IsSupported() && !f.NeedsTypes {
+			f.Scalar = func(c *Call, a []Value) (Value, error) {
+				content, err := f.ArgumentTypes[0].AppendBinary(&c.Context, nil, a[0])
+				return query.NewBlob(content), err
 			}
 		}
 	}
@@ -251,3 +268,51 @@ func formatSize(c *Call, a []Value) (Value, error) {
 	}
 	return Value{}, nil
 }
+
+// checkInput returns the failure of the conversion of input to the named type, or nil.
+func checkInput(c *Call, input, typeName Value) (failure, err error) {
+	if c.Catalog == nil {
+		return nil, newRefusal("names of types are not available in this context")
+	}
+	oid, err := c.Catalog.ResolveObject(types.Regtype, string(typeName.Bytes()))
+	if err != nil {
+		return nil, err
+	}
+	target, err := c.FindType(oid)
+	if err != nil {
+		return nil, err
+	}
+	if element := cmp.Or(target.Element, target); !target.IsSupported() || element.Base != nil || element == types.Bpchar || element == types.Bit ||
+		element == types.Interval && len(strings.Fields(aliasText(typeName))) > 1 || bytes.ContainsRune(typeName.Bytes(), '(') {
+		return nil, newRefusal("pg_input_is_valid is not supported for type %s", typeName.Bytes())
+	}
+	_, failure = target.ParseText(&c.Context, input.Bytes())
+	if queryError, found := errors.AsType[*query.Error](failure); found && queryError.Code == sqlstate.FeatureNotSupported {
+		return nil, failure
+	}
+	return failure, nil
+}
+
+// parseQualifiedName takes (text, isStrict). Unless it is strict, anything may follow the last name.
+func parseQualifiedName(_ *Call, a []Value) (Value, error) {
+	const spaces = " \t\n\r\v\f"
+	var names []Value
+	for rest, hasMore := aliasText(a[0]), true; hasMore; {
+		rest = strings.TrimLeft(rest, spaces)
+		text := getNamePattern().FindString(rest)
+		rest, hasMore = strings.CutPrefix(strings.TrimLeft(rest[len(text):], spaces), ".")
+		switch {
+		case text == "" || text[0] == '"' && strings.HasPrefix(rest, `"`) && !hasMore || !hasMore && rest != "" && a[1].Integer() != 0:
+			return Value{}, newParameterError(`string is not a valid identifier: "%.100s"`, a[0].Bytes())
+		case text[0] == '"':
+			names = append(names, query.NewText(strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)))
+		default:
+			names = append(names, query.NewTextBytes(appendLower(nil, []byte(text))))
+		}
+	}
+	return types.NewArray(types.Text, names), nil
+}
+
+var getNamePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(?:"(?:[^"]|"")+"|[A-Za-z_[:^ascii:]][\w$[:^ascii:]]*)`)
+})

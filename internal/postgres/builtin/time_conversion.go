@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"strings"
+	"time"
 
 	"quorate/internal/postgres/datetime"
 	"quorate/internal/postgres/numeric"
@@ -94,6 +95,13 @@ func (t *table) addTimeConversions() {
 			cast.Function.Scalar = func(c *Call, a []Value) (Value, error) { return convertToTime(c, a[0], source, target) }
 		}
 	}
+	t.addScalar("timestamptz(date,time)", func(c *Call, a []Value) (Value, error) {
+		return newIntegerResult(convertDate(a[0].Integer(), a[1].Integer(), c.TimeZone))
+	})
+	t.addScalar("pg_sleep", func(c *Call, a []Value) (Value, error) {
+		const maxSeconds = 1e9
+		return query.NewText(""), c.Sleep(time.Duration(min(max(types.GetFloat(a[0]), 0), maxSeconds) * float64(time.Second)))
+	})
 	t.addScalar("interval(time)", func(c *Call, a []Value) (Value, error) {
 		return c.returnInterval(datetime.Interval{Microseconds: a[0].Integer()}, nil)
 	})

@@ -1,5 +1,6 @@
-// Package regex runs PostgreSQL's regular expressions on Go's engine, whose time is linear in the text. It refuses
-// what that engine cannot do, such as back references and lookahead, with SQLSTATE 0A000.
+// Package regex runs PostgreSQL's regular expressions on Go's engine, whose time is linear in the text, or on a
+// backtracking one if they have lookaround or back references. Where either could choose another match than
+// PostgreSQL, it fails with SQLSTATE 0A000.
 package regex
 
 import (
@@ -62,12 +63,16 @@ type Expression struct {
 	pattern string
 	options Options
 
-	compiled *regexp.Regexp
+	// compiled is nil if the expression needs backtracking.
+	compiled   *regexp.Regexp
+	groupCount int
 	// getSearchers returns one searcher, and a second with reversed alternatives if their order can affect the groups.
 	// Go prefers earlier alternatives and PostgreSQL longer ones, so only a result on which both agree is certain.
 	getSearchers func() []searcher
 	// extentError refuses any use but a test for a match, if the engines could choose different matches.
 	extentError error
+	// groupError refuses the use of groups, if the engines could divide the same match differently.
+	groupError error
 }
 
 const maxCachedPatternBytes = 4 << 10
@@ -96,29 +101,41 @@ func Compile(pattern string, options Options) (*Expression, error) {
 	}
 	// PostgreSQL takes the longest match, unless the first quantifier is not greedy. Then it takes the shortest.
 	prefersLongest := !t.startsReluctant || t.hasTopAlternation
-	e := &Expression{pattern: strings.Clone(pattern), options: options, compiled: compiled}
+	e := &Expression{pattern: strings.Clone(pattern), options: options, groupCount: t.groupCount}
+	if !t.needsBacktracking {
+		e.compiled = compiled
+	}
 	e.getSearchers = sync.OnceValue(func() (searchers []searcher) {
-		sources := []string{source}
-		if t.hasAlternation && (compiled.NumSubexp() > 0 || !prefersLongest) {
-			tree, _ := syntax.Parse(source, syntax.Perl)
-			reverseAlternatives(tree)
-			sources = append(sources, tree.String())
-		}
-		for _, source := range sources {
-			plain, plainError := regexp.Compile(source)
-			shifted, shiftedError := regexp.Compile("(?s:.)(?:" + source + ")")
-			if plainError != nil || shiftedError != nil {
-				return nil
+		for _, isReversed := range []bool{false, true} {
+			if isReversed && (!t.hasAlternation || t.groupCount == 0 && prefersLongest) {
+				break
 			}
-			if searchers = append(searchers, searcher{plain, shifted}); prefersLongest {
-				plain.Longest()
-				shifted.Longest()
+			tree, _ := syntax.Parse(source, syntax.Perl)
+			if isReversed {
+				reverseAlternatives(tree)
+			}
+			if t.needsBacktracking {
+				searchers = append(searchers, newBacktracker(tree, prefersLongest, t.IgnoresCase))
+			} else if linear := newLinearSearcher(tree.String(), prefersLongest); linear != nil {
+				searchers = append(searchers, linear)
+			} else {
+				return nil
 			}
 		}
 		return searchers
 	})
 	if !prefersLongest && t.hasGreedyPart && !t.isAnchoredAtEnd {
 		e.extentError = newRefusal("a greedy part after a non-greedy quantifier")
+	} else if t.hasReluctantPart && t.hasRepeatedGroup {
+		e.extentError = newRefusal("a quantified group together with a non-greedy quantifier")
+	}
+	if t.groupCount > 0 && (t.hasRepeatedGroup || t.hasReluctantPart || t.hasAlternation) {
+		if tree, _ := syntax.Parse(source, syntax.Perl); hasUncertainGroup(tree) {
+			e.groupError = newRefusal("the use of groups that the text could fill in several ways")
+		}
+		if t.hasReference && e.groupError != nil {
+			return nil, e.groupError
+		}
 	}
 	if len(pattern) <= maxCachedPatternBytes {
 		slot.Store(e)
@@ -127,26 +144,39 @@ func Compile(pattern string, options Options) (*Expression, error) {
 }
 
 // Match reports whether text contains a match.
-func (e *Expression) Match(text []byte) bool { return e.compiled.Match(text) }
+func (e *Expression) Match(text []byte) (bool, error) {
+	if e.compiled != nil {
+		return e.compiled.Match(text), nil
+	}
+	search := Search{text: text, remainingSteps: maxStepCount + stepsPerTextByte*len(text), needsOnlyExistence: true}
+	match := e.getSearchers()[0].find(&search)
+	return match != nil, search.Err
+}
 
 // CountGroups returns the number of capturing parentheses.
-func (e *Expression) CountGroups() int { return e.compiled.NumSubexp() }
+func (e *Expression) CountGroups() int { return e.groupCount }
 
 // Search finds the matches in a text from left to right.
 type Search struct {
 	expression *Expression
 	text       []byte
 	offset     int
+	// These apply to backtracking.
+	remainingSteps     int
+	needsOnlyExistence bool
 	// Err is set if the search has failed.
 	Err error
 }
 
-// NewSearch starts at a byte offset of text.
-func (e *Expression) NewSearch(text []byte, offset int) (*Search, error) {
+// NewSearch starts at a byte offset of text. The caller may read the groups of a match only if it sets usesGroups.
+func (e *Expression) NewSearch(text []byte, offset int, usesGroups bool) (*Search, error) {
+	if usesGroups && e.groupError != nil {
+		return nil, e.groupError
+	}
 	if e.extentError == nil && e.getSearchers() == nil {
 		return nil, newRefusal("this size or nesting of repetitions")
 	}
-	return &Search{expression: e, text: text, offset: offset}, e.extentError
+	return &Search{expression: e, text: text, offset: offset, remainingSteps: maxStepCount + stepsPerTextByte*len(text)}, e.extentError
 }
 
 // FindNext returns the byte offsets of the next match and of its groups, as regexp.FindSubmatchIndex does. It returns nil
@@ -156,7 +186,7 @@ func (s *Search) FindNext() (match []int) {
 		return nil
 	}
 	searchers := s.expression.getSearchers()
-	if match = searchers[0].find(s.text, s.offset); len(searchers) > 1 && !slices.Equal(match, searchers[1].find(s.text, s.offset)) {
+	if match = searchers[0].find(s); len(searchers) > 1 && !slices.Equal(match, searchers[1].find(s)) {
 		match, s.Err = nil, newRefusal("a match whose groups depend on the order of alternatives")
 	}
 	if match == nil {
@@ -168,11 +198,29 @@ func (s *Search) FindNext() (match []int) {
 	return match
 }
 
-// searcher has an expression, and the same after one arbitrary character. The latter searches from an offset, and yet lets
-// anchors see the previous character.
-type searcher struct{ plain, shifted *regexp.Regexp }
+// searcher finds the first match from the offset of a search on.
+type searcher interface{ find(*Search) []int }
 
-func (s searcher) find(text []byte, offset int) []int {
+// linearSearcher has an expression, and the same after one arbitrary character. The latter searches from an offset, and
+// yet lets anchors see the previous character.
+type linearSearcher struct{ plain, shifted *regexp.Regexp }
+
+// newLinearSearcher returns nil if source is too large.
+func newLinearSearcher(source string, prefersLongest bool) *linearSearcher {
+	plain, plainError := regexp.Compile(source)
+	shifted, shiftedError := regexp.Compile("(?s:.)(?:" + source + ")")
+	if plainError != nil || shiftedError != nil {
+		return nil
+	}
+	if prefersLongest {
+		plain.Longest()
+		shifted.Longest()
+	}
+	return &linearSearcher{plain, shifted}
+}
+
+func (s *linearSearcher) find(search *Search) []int {
+	text, offset := search.text, search.offset
 	if offset == 0 {
 		return s.plain.FindSubmatchIndex(text)
 	}
@@ -188,16 +236,6 @@ func (s searcher) find(text []byte, offset int) []int {
 		match[0] += skippedSize
 	}
 	return match
-}
-
-// reverseAlternatives leaves an alternation with groups unchanged, because those are numbered by their positions.
-func reverseAlternatives(tree *syntax.Regexp) {
-	if tree.Op == syntax.OpAlternate && tree.MaxCap() == 0 {
-		slices.Reverse(tree.Sub)
-	}
-	for _, child := range tree.Sub {
-		reverseAlternatives(child)
-	}
 }
 
 func newRefusal(feature string) error {

@@ -19,12 +19,19 @@ type translator struct {
 	rest   string
 	output strings.Builder
 
-	depth int
-	// canRepeat is set after an atom, and followsWordCharacter after a literal or class that only matches those.
-	canRepeat, followsWordCharacter bool
+	// openGroups has the number of each open group, or else plainGroup or lookaroundGroup.
+	openGroups []int
+	groupCount int
+	// canRepeat is set after an atom, and followsGroup after one in parentheses.
+	canRepeat, followsGroup bool
 
-	hasPreference, startsReluctant, hasGreedyPart, hasAlternation, hasTopAlternation, isAnchoredAtEnd bool
+	hasPreference, startsReluctant, hasGreedyPart, hasReluctantPart, hasRepeatedGroup   bool
+	hasAlternation, hasTopAlternation, isAnchoredAtEnd, needsBacktracking, hasReference bool
 }
+
+const plainGroup, lookaroundGroup = 0, -1
+
+func (t *translator) isInLookaround() bool { return slices.Contains(t.openGroups, lookaroundGroup) }
 
 func (t *translator) accept(prefix string) (isAccepted bool) {
 	t.rest, isAccepted = strings.CutPrefix(t.rest, prefix)
@@ -40,10 +47,6 @@ func (t *translator) cutCharacter() rune {
 func isLetter(character rune) bool { return character < utf8.RuneSelf && unicode.IsLetter(character) }
 func isDigit(character rune) bool  { return character >= '0' && character <= '9' }
 
-func isWordCharacter(character rune) bool {
-	return isLetter(character) || isDigit(character) || character == '_'
-}
-
 func (t *translator) translate() error {
 	if len(t.rest) > maxPatternBytes {
 		return newSyntaxError("regular expression is too complex")
@@ -58,7 +61,7 @@ func (t *translator) translate() error {
 			return err
 		}
 	}
-	if t.depth != 0 {
+	if len(t.openGroups) > 0 {
 		return newSyntaxError("parentheses () not balanced")
 	}
 	return nil
@@ -82,12 +85,11 @@ func (t *translator) readPrefixes() error {
 
 func (t *translator) write(text string, isAtom bool) {
 	t.output.WriteString(text)
-	t.canRepeat, t.followsWordCharacter, t.isAnchoredAtEnd = isAtom, false, false
+	t.canRepeat, t.followsGroup, t.isAnchoredAtEnd = isAtom, false, false
 }
 
 func (t *translator) writeLiteral(character rune) {
 	t.write("["+t.formatRange(character, character)+"]", true)
-	t.followsWordCharacter = isWordCharacter(character)
 }
 
 // formatRange returns a part of a bracket expression.
@@ -109,12 +111,14 @@ func (t *translator) translateItem(character rune) error {
 	case character == '(':
 		return t.openGroup()
 	case character == ')':
-		if t.depth--; t.depth < 0 {
+		last := len(t.openGroups) - 1
+		if last < 0 {
 			return newSyntaxError("parentheses () not balanced")
 		}
-		t.write(")", true)
+		t.write(")", t.openGroups[last] != lookaroundGroup)
+		t.openGroups, t.followsGroup = t.openGroups[:last], true
 	case character == '|':
-		t.hasAlternation, t.hasTopAlternation = true, t.hasTopAlternation || t.depth == 0
+		t.hasAlternation, t.hasTopAlternation = true, t.hasTopAlternation || len(t.openGroups) == 0
 		t.notePreference(false)
 		t.write("|", false)
 	case character == '^' || character == '$':
@@ -141,26 +145,46 @@ func (t *translator) translateItem(character rune) error {
 }
 
 func (t *translator) openGroup() error {
-	switch {
-	case t.accept("?#"):
+	const maxGroupDepth = 500
+	if t.accept("?#") {
 		_, t.rest, _ = strings.Cut(t.rest, ")")
 		return nil
-	case t.accept("?:"):
-		t.write("(?:", false)
-	case t.accept("?=") || t.accept("?!") || t.accept("?<=") || t.accept("?<!"):
-		return newRefusal("lookahead or lookbehind")
-	default:
-		t.write("(", false)
 	}
-	t.depth++
+	if len(t.openGroups) == maxGroupDepth {
+		return newSyntaxError("regular expression is too complex")
+	}
+	for prefix, name := range map[string]string{"?=": groupAhead, "?!": groupNotAhead, "?<=": groupBehind, "?<!": groupNotBehind} {
+		if t.accept(prefix) {
+			t.write("(?P<"+name+">", false)
+			t.openGroups, t.needsBacktracking = append(t.openGroups, lookaroundGroup), true
+			return nil
+		}
+	}
+	if t.accept("?:") || t.isInLookaround() {
+		t.write("(?:", false)
+		t.openGroups = append(t.openGroups, plainGroup)
+		return nil
+	}
+	t.write("(", false)
+	t.groupCount++
+	t.openGroups = append(t.openGroups, t.groupCount)
 	return nil
 }
 
+// writeWordAnchor matches at the start or the end of a word.
+func (t *translator) writeWordAnchor(isStart bool) {
+	t.write(`\b(?P<`+map[bool]string{true: groupAhead, false: groupNotAhead}[isStart]+`>\w)`, false)
+	t.needsBacktracking = true
+}
+
 func (t *translator) notePreference(isReluctant bool) {
+	if t.isInLookaround() {
+		return
+	}
 	if !t.hasPreference {
 		t.hasPreference, t.startsReluctant = true, isReluctant
 	}
-	t.hasGreedyPart = t.hasGreedyPart || !isReluctant
+	t.hasGreedyPart, t.hasReluctantPart = t.hasGreedyPart || !isReluctant, t.hasReluctantPart || isReluctant
 }
 
 func (t *translator) translateQuantifier(character rune) error {
@@ -168,7 +192,7 @@ func (t *translator) translateQuantifier(character rune) error {
 	if !t.canRepeat {
 		return newSyntaxError("quantifier operand invalid")
 	}
-	text, hasPreference, isOptional := string(character), true, character != '+'
+	text, hasPreference := string(character), true
 	if character == '{' {
 		bounds, rest, isClosed := strings.Cut(t.rest, "}")
 		lowText, highText, hasComma := strings.Cut(bounds, ",")
@@ -183,20 +207,17 @@ func (t *translator) translateQuantifier(character rune) error {
 		if text = fmt.Sprintf("{%d,%d}", low, high); hasComma && highText == "" {
 			text = fmt.Sprintf("{%d,}", low)
 		}
-		t.rest, hasPreference, isOptional = rest, hasComma, low == 0
+		t.rest, hasPreference = rest, hasComma
 	}
-	isReluctant, followsWordCharacter := t.accept("?"), t.followsWordCharacter
+	isReluctant := t.accept("?")
+	t.hasRepeatedGroup = t.hasRepeatedGroup || t.followsGroup
 	if hasPreference {
 		t.notePreference(isReluctant)
-	}
-	if isReluctant && text == "{1,1}" {
-		return newRefusal("the quantifier {1,1}?")
 	}
 	if isReluctant {
 		text += "?"
 	}
 	t.write(text, false)
-	t.followsWordCharacter = followsWordCharacter && !isOptional
 	return nil
 }
 
@@ -211,30 +232,22 @@ func (t *translator) translateEscape() error {
 	switch anchor := map[rune]string{'A': `\A`, 'Z': `\z`, 'y': `\b`, 'Y': `\B`}[letter]; {
 	case anchor != "":
 		t.write(anchor, false)
-	case letter == 'm' && t.precedesWordCharacter(), letter == 'M' && t.followsWordCharacter: // Any word boundary there is of that side.
-		t.write(`\b`, false)
 	case letter == 'm' || letter == 'M':
-		return newRefusal(`\` + string(letter) + " in this position")
+		t.writeWordAnchor(letter == 'm')
+	case letter >= '1' && letter <= '9' && (t.rest == "" || !isDigit(rune(t.rest[0]))):
+		if number := int(letter - '0'); number > t.groupCount || slices.Contains(t.openGroups, number) || t.isInLookaround() {
+			return newSyntaxError("invalid backreference number")
+		}
+		t.write("(?P<"+groupReference+string(letter)+">)", true)
+		t.needsBacktracking, t.hasReference = true, true
 	case classEscapes[letter] != "":
 		t.write("["+classEscapes[letter]+"]", true)
-		t.followsWordCharacter = letter == 'd' || letter == 'w'
 	default:
 		character, err := t.decodeEscape(letter)
 		t.writeLiteral(character)
 		return err
 	}
 	return nil
-}
-
-func (t *translator) precedesWordCharacter() bool {
-	rest, isClass := strings.CutPrefix(strings.Replace(t.rest[:min(len(t.rest), 3)], `\d`, `\w`, 1), `\w`)
-	if !isClass {
-		if rest == "" || !isWordCharacter(rune(rest[0])) {
-			return false
-		}
-		rest = rest[1:]
-	}
-	return rest == "" || !strings.Contains("*?{ #", rest[:1])
 }
 
 // decodeEscape returns the character of an escape that starts with letter.
@@ -251,7 +264,7 @@ func (t *translator) decodeEscape(letter rune) (rune, error) {
 		}
 		return rune(number), nil
 	case isDigit(letter):
-		return 0, newRefusal("a back reference or an octal escape")
+		return 0, newRefusal("an octal escape, or a back reference above 9")
 	case letter == 'c' && t.rest != "":
 		return t.cutCharacter() & 0x1f, nil
 	case isLetter(letter):
@@ -263,8 +276,9 @@ func (t *translator) decodeEscape(letter rune) (rune, error) {
 var classNames = strings.Fields("alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit")
 
 func (t *translator) translateBrackets() error {
-	if strings.HasPrefix(t.rest, "[:<:]]") || strings.HasPrefix(t.rest, "[:>:]]") {
-		return newRefusal("[[:<:]] or [[:>:]]")
+	if isStart := t.accept("[:<:]]"); isStart || t.accept("[:>:]]") {
+		t.writeWordAnchor(isStart)
+		return nil
 	}
 	var text strings.Builder
 	if text.WriteString("["); t.accept("^") {

@@ -3,6 +3,7 @@ package sqlite
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/builtin"
@@ -75,7 +76,7 @@ func (c *Conn) SetEnvironment(environment *builtin.Environment) {
 func (c *Conn) registerPostgresFunctions() (code int32) {
 	const flagInnocuous, flagDeterministic, anyArgumentCount = 0x200000, 0x800, -1
 	c.SetEnvironment(nil)
-	c.functions.postgres.call.FillRandom = c.config.Host.FillRandom
+	c.functions.postgres.call.FillRandom, c.functions.postgres.call.Sleep = c.config.Host.FillRandom, c.sleep
 	register := func(name string, create func(handle, name, argumentCount, flags, userData int32) int32, flags, userData int32) {
 		address := c.copyString(name)
 		code = max(code, create(c.handle, address, anyArgumentCount, flagInnocuous|flags, userData))
@@ -88,6 +89,19 @@ func (c *Conn) registerPostgresFunctions() (code int32) {
 		register(name, c.module.Xsqlite3_create_window_function_go, flagDeterministic, firstAggregateUserData+int32(index))
 	}
 	return max(code, c.registerRowModules())
+}
+
+// sleep polls the host as a busy statement does, so that the same timeouts and cancellations apply.
+func (c *Conn) sleep(duration time.Duration) error {
+	const pollInterval = time.Millisecond
+	c.revocation.suspend()
+	defer c.revocation.resume()
+	for deadline := time.Now().Add(duration); time.Until(deadline) > 0; time.Sleep(min(time.Until(deadline), pollInterval)) {
+		if c.recordProgress(stepsPerPoll); c.meter.interruption != nil {
+			return c.meter.interruption
+		}
+	}
+	return nil
 }
 
 // The layout of a sqlite3_value. Using it directly saves up to three calls for an argument, and an allocation for a result.
