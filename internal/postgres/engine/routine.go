@@ -43,8 +43,6 @@ type routineHost struct{ *Executor }
 
 var _ procedural.Host = routineHost{}
 
-func (h routineHost) GetValues() *types.Context { return &h.environment.Context }
-
 // rowVisitor is a query.ResultWriter that passes the rows to a function.
 type rowVisitor struct {
 	visit   func(row []query.Value) error

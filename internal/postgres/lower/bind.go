@@ -14,6 +14,8 @@ import (
 // Inputs holds what one execution of a plan binds.
 type Inputs struct {
 	Context *types.Context
+	// Environment, if set, has that Context.
+	Environment *builtin.Environment
 	// Parameters is the result of Plan.AppendParameters.
 	Parameters []query.Value
 	// Literals holds the literals of the statement's text.
@@ -22,11 +24,6 @@ type Inputs struct {
 	Buffers [][]byte
 	// Row is the input of RowWrite.FindConflict.
 	Row []query.Value
-}
-
-// ConvertParameters is AppendParameters with a new slice.
-func (p *Plan) ConvertParameters(context *types.Context, parameters []query.Value) ([]query.Value, error) {
-	return p.AppendParameters(make([]query.Value, 0, len(parameters)), context, parameters)
 }
 
 // AppendParameters appends the stored forms of a client's parameters to converted. A text is in the text format of its
@@ -68,7 +65,11 @@ func convertNumber(context *types.Context, number query.Value, source, target *t
 
 // Bind appends the values of the step's parameters to values.
 func (s *Step) Bind(values []query.Value, inputs *Inputs) ([]query.Value, error) {
-	for _, compute := range s.bindings {
+	return appendValues(values, s.bindings, inputs)
+}
+
+func appendValues(values []query.Value, bindings []binding, inputs *Inputs) ([]query.Value, error) {
+	for _, compute := range bindings {
 		value, err := compute(inputs)
 		if err != nil {
 			return values, err
@@ -113,9 +114,9 @@ func compileBinding(p *planner, expression ir.Expr) binding {
 		index := expression.Number - 1
 		return func(inputs *Inputs) (query.Value, error) { return inputs.Parameters[index], nil }
 	case *ir.Cast:
-		return compileCastBinding(p, expression)
+		return bindCast(expression, compileBinding(p, expression.Operand))
 	case *ir.Array:
-		return compileCallBinding(p, builtin.MakeArray, expression.Elements...)
+		return bindCall(builtin.MakeArray, compileBindings(p, expression.Elements), listTypes(expression.Elements))
 	}
 	constant := expression.(*ir.Const)
 	switch {
@@ -138,11 +139,10 @@ func compileBinding(p *planner, expression ir.Expr) binding {
 	}
 }
 
-func compileCastBinding(p *planner, cast *ir.Cast) binding {
+func bindCast(cast *ir.Cast, operand binding) binding {
 	if cast.Method == ir.CastFunction {
-		return compileCallBinding(p, cast.Function, cast.Operand)
+		return bindCall(cast.Function, []binding{operand}, listTypes([]ir.Expr{cast.Operand}))
 	}
-	operand := compileBinding(p, cast.Operand)
 	if cast.Method == ir.CastRelabel {
 		return operand
 	}
@@ -156,23 +156,26 @@ func compileCastBinding(p *planner, cast *ir.Cast) binding {
 	}
 }
 
-func compileBindings(p *planner, expressions []ir.Expr) Step {
+func compileBindings(p *planner, expressions []ir.Expr) []binding {
 	bindings := make([]binding, len(expressions))
 	for index, expression := range expressions {
 		bindings[index] = compileBinding(p, expression)
 	}
-	return Step{bindings: bindings}
+	return bindings
 }
 
-func compileCallBinding(p *planner, function *builtin.Function, arguments ...ir.Expr) binding {
-	operands, argumentTypes := compileBindings(p, arguments), listTypes(arguments)
+func bindCall(function *builtin.Function, operands []binding, argumentTypes []*types.Type) binding {
 	return func(inputs *Inputs) (query.Value, error) {
-		values, err := operands.Bind(nil, inputs)
+		values, err := appendValues(make([]query.Value, 0, len(operands)), operands, inputs)
 		if err != nil {
 			return query.Value{}, err
 		}
+		environment := inputs.Environment
+		if environment == nil {
+			environment = &builtin.Environment{Context: *inputs.Context}
+		}
 		// The result may alias the buffer of the Call, so each evaluation has its own.
-		return function.Evaluate(&builtin.Call{Environment: &builtin.Environment{Context: *inputs.Context}, Types: argumentTypes}, values)
+		return function.Evaluate(&builtin.Call{Environment: environment, Types: argumentTypes}, values)
 	}
 }
 
@@ -182,8 +185,8 @@ func bindRows(p *planner, values []ir.Expr, columnCount int) binding {
 	return func(inputs *Inputs) (_ query.Value, err error) {
 		var packed []byte
 		row := make([]query.Value, 0, columnCount)
-		for bindings := range slices.Chunk(operands.bindings, columnCount) {
-			if row, err = (&Step{bindings: bindings}).Bind(row[:0], inputs); err != nil {
+		for bindings := range slices.Chunk(operands, columnCount) {
+			if row, err = appendValues(row[:0], bindings, inputs); err != nil {
 				return query.Value{}, err
 			}
 			packed = types.AppendRow(packed, row)

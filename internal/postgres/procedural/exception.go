@@ -90,11 +90,11 @@ func runDiagnostics(f *frame, s *diagnostics) error {
 		}
 		text = *getItem(f.handledError)
 	}
-	value, err := f.variables.getAssignedType(assigned).Type.ParseText(f.runner.Host.GetValues(), []byte(text))
+	value, err := f.variables.getAssignedType(assigned).Type.ParseText(f.runner.getValues(), []byte(text))
 	if err != nil {
 		return err
 	}
-	return f.variables.setValue(f.runner.Host.GetValues(), assigned, value)
+	return f.variables.setValue(f.runner.getValues(), assigned, value)
 }
 
 func formatMessage(f *frame, s *raise) (string, error) {

@@ -107,7 +107,7 @@ func declareVariable(f *frame, d *declaration, label string) error {
 	}
 	v := newVariable(d.name, label, declared)
 	v.isConstant, v.isNotNull = d.isConstant, d.isNotNull
-	err = v.setValue(f.runner.Host.GetValues(), initial)
+	err = v.setValue(f.runner.getValues(), initial)
 	f.variables = append(f.variables, v)
 	return err
 }
@@ -121,7 +121,7 @@ func runAssignment(f *frame, s *assignment) error {
 	if err != nil {
 		return err
 	}
-	return f.variables.setValue(f.runner.Host.GetValues(), assigned, value)
+	return f.variables.setValue(f.runner.getValues(), assigned, value)
 }
 
 func runConditional(f *frame, s *conditional) (transfer, error) {
@@ -180,11 +180,7 @@ func runCommandInto(f *frame, s *command) error {
 // iterator prepares the next pass of a loop, and reports whether there is one.
 type iterator func() (bool, error)
 
-// alwaysTrue is the condition of a plain loop. Evaluating it lets the connection notice a timeout.
-var alwaysTrue = &fragment{"SELECT true"}
-
 func runLoop(f *frame, l *loop) (transfer, error) {
-	const passesPerPoll = 64
 	defer f.truncateVariables(len(f.variables))
 	advance, err := startLoop(f, l)
 	var t transfer
@@ -197,8 +193,8 @@ func runLoop(f *frame, l *loop) (transfer, error) {
 		if t, err = runStatements(f, l.body); t.kind == transferContinue && (t.label == "" || t.label == l.label) {
 			t = transfer{}
 		}
-		if passCount++; passCount%passesPerPoll == 0 && err == nil {
-			_, err = f.testCondition(alwaysTrue)
+		if passCount++; err == nil {
+			err = f.runner.countWork()
 		}
 	}
 	if l.targets != nil {
@@ -288,6 +284,6 @@ func startArrayLoop(f *frame, l *loop, d destination) (iterator, error) {
 		}
 		var element query.Value
 		element, rest = types.CutPacked(rest)
-		return true, f.variables.setValue(f.runner.Host.GetValues(), d.places[0], element)
+		return true, f.variables.setValue(f.runner.getValues(), d.places[0], element)
 	}, nil
 }

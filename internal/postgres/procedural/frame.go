@@ -53,7 +53,7 @@ func (f *frame) declareParameters(arguments []query.Value) {
 		number++
 		v := newVariable("$"+strconv.Itoa(number), f.routine.Name, ir.NewTyped(scope.GetType(parameter.Type)))
 		if parameter.IsInput() {
-			_ = v.setValue(f.runner.Host.GetValues(), arguments[0]) // The types of its fields exist.
+			_ = v.setValue(f.runner.getValues(), arguments[0]) // The types of its fields exist.
 			arguments = arguments[1:]
 		}
 		if parameter.Mode != catalog.ModeIn && !isSQL {
@@ -69,6 +69,9 @@ func (f *frame) runBody() error {
 	r := f.runner
 	if r.callDepth >= maxCallDepth || r.nestedDepth > maxNestedCallDepth {
 		return query.NewSQLError(sqlstate.StatementTooComplex, "stack depth limit exceeded")
+	}
+	if err := r.countWork(); err != nil {
+		return err
 	}
 	r.callDepth++
 	transfer, err := runBlock(f, &f.routine.block)
@@ -209,7 +212,7 @@ func (f *frame) assignRow(d destination, columns []ir.Column, row []query.Value)
 	}
 	row = append(row, make([]query.Value, len(d.places))...)
 	for index, p := range d.places {
-		if err := f.variables.setValue(f.runner.Host.GetValues(), p, row[index]); err != nil {
+		if err := f.variables.setValue(f.runner.getValues(), p, row[index]); err != nil {
 			return err
 		}
 	}

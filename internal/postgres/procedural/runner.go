@@ -19,7 +19,7 @@ import (
 // Host is the statement of a client during which routines run.
 type Host interface {
 	GetScope() catalog.Scope
-	GetValues() *types.Context
+	GetEnvironment() *builtin.Environment
 	// RunSQL runs a statement of SQLite, inside a running one if isNested is set. visit must not retain its row.
 	RunSQL(sql string, arguments []query.Value, isNested bool, visit func(row []query.Value) error) (changedRowCount int64, err error)
 	// BeginWrite must precede each change. Inside a running statement it succeeds only if that is a write.
@@ -50,7 +50,7 @@ type Runner struct {
 	sites      map[siteKey]*site
 	typeNames  map[siteKey]ir.Typed
 
-	callDepth, nestedDepth int
+	callDepth, nestedDepth, workCount int
 	// protectedCount counts the open blocks with handlers, of which the outermost savepointCount have a savepoint.
 	protectedCount, savepointCount int
 	triggerState
@@ -69,6 +69,18 @@ type compiledRoutine struct {
 // Reset follows each statement of a client.
 func (r *Runner) Reset() {
 	r.callDepth, r.nestedDepth, r.protectedCount, r.savepointCount, r.triggerState = 0, 0, 0, 0, triggerState{}
+}
+
+func (r *Runner) getValues() *types.Context { return &r.Host.GetEnvironment().Context }
+
+// countWork follows each call and each pass of a loop. The connection notices a timeout only while SQLite runs.
+func (r *Runner) countWork() error {
+	const workPerStatement = 64
+	if r.workCount++; r.workCount%workPerStatement != 0 {
+		return nil
+	}
+	_, err := r.Host.RunSQL("SELECT 1", nil, r.nestedDepth > 0, func([]query.Value) error { return nil })
+	return err
 }
 
 // refreshCaches returns the current scope.
@@ -203,7 +215,7 @@ func (r *Runner) runPlan(plan *lower.Plan, parameters []query.Value) (rows []byt
 			return nil, 0, err
 		}
 	}
-	inputs := &lower.Inputs{Context: r.Host.GetValues(), Parameters: parameters, Buffers: make([][]byte, len(plan.Steps))}
+	inputs := &lower.Inputs{Context: r.getValues(), Parameters: parameters, Buffers: make([][]byte, len(plan.Steps))}
 	for index := range plan.Steps {
 		step, count := &plan.Steps[index], int64(0)
 		if step.Action != nil {

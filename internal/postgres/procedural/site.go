@@ -30,6 +30,8 @@ type site struct {
 	// plan is nil for a definition, which has node instead.
 	plan *lower.Plan
 	node *ast.Node
+	// compute is a faster form of plan for a simple expression, or nil.
+	compute func(*lower.Inputs) (query.Value, error)
 	// parameters holds the origin of each parameter of plan, and variableTypes the type that its variable had.
 	parameters    []place
 	variableTypes []ir.Typed
@@ -123,7 +125,7 @@ func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *s
 	if s.node, err = scan.Parse(sql); err != nil || isDefinition(s.node) {
 		return s, err
 	}
-	context := analyze.Context{Scope: f.getScope(), Types: f.runner.Host.GetValues(), Variables: binder{s, stack, f.routine.prefersColumns}}
+	context := analyze.Context{Scope: f.getScope(), Types: f.runner.getValues(), Variables: binder{s, stack, f.routine.prefersColumns}}
 	context.ChooseResultTypes = func(columns []ir.Column) []ir.Typed {
 		if s.isOneRecord = c.record.Type != nil && len(columns) == 1 && overload.IsRecord(columns[0].Type); s.isOneRecord {
 			return []ir.Typed{c.record}
@@ -134,7 +136,7 @@ func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *s
 	if err != nil {
 		return nil, err
 	}
-	s.node = nil
+	s.node, s.compute = nil, lower.CompileExpression(analyzed)
 	s.plan, err = lower.LowerStatement(analyzed)
 	return s, err
 }
@@ -142,14 +144,16 @@ func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *s
 // resultSet is the outcome of a fragment.
 type resultSet struct {
 	*site
-	packed []byte
+	// The remaining rows are in packed, or in onlyRow.
+	packed  []byte
+	onlyRow []query.Value
 	// rowCount counts the rows that a query has returned or a write has changed.
 	rowCount int64
 }
 
 // takeRow returns nil after the last row.
 func (set *resultSet) takeRow() (row []query.Value) {
-	if len(set.packed) > 0 {
+	if row, set.onlyRow = set.onlyRow, nil; len(set.packed) > 0 {
 		row, set.packed = types.CutRow([]query.Value{}, set.packed)
 		row = row[:len(set.plan.Columns)]
 	}
@@ -191,6 +195,10 @@ func (f *frame) runSite(s *site, sql string, stack variableStack) (set resultSet
 	for index, p := range s.parameters {
 		parameters[index] = stack.getValue(p)
 	}
+	if s.compute != nil {
+		value, err := s.compute(&lower.Inputs{Context: r.getValues(), Environment: r.Host.GetEnvironment(), Parameters: parameters})
+		return resultSet{site: s, onlyRow: []query.Value{value}, rowCount: 1}, err
+	}
 	if set.packed, set.rowCount, err = r.runPlan(s.plan, parameters); err != nil {
 		return set, err
 	}
@@ -219,8 +227,10 @@ func (f *frame) evaluate(expression *fragment, target ir.Typed) (query.Value, ir
 		return query.Value{}, target, query.NewSQLError(sqlstate.SyntaxError, "query did not return exactly one column")
 	case set.rowCount > 1:
 		return query.Value{}, target, query.NewSQLError(sqlstate.CardinalityViolation, "query returned more than one row")
+	case set.rowCount == 0:
+		return query.Value{}, set.plan.Columns[0].Typed, nil
 	}
-	return append(set.takeRow(), query.Value{})[0], set.plan.Columns[0].Typed, nil
+	return set.takeRow()[0], set.plan.Columns[0].Typed, nil
 }
 
 // testCondition treats NULL as false, and a nil condition as true.
@@ -238,7 +248,7 @@ func (f *frame) evaluateText(expression *fragment) (text string, isNullValue boo
 	if err != nil || isNull(value) {
 		return "", true, err
 	}
-	formatted, err := valueType.Type.AppendText(f.runner.Host.GetValues(), nil, value)
+	formatted, err := valueType.Type.AppendText(f.runner.getValues(), nil, value)
 	return string(formatted), false, err
 }
 
@@ -270,7 +280,7 @@ func (f *frame) evaluateAsVariable(name string, expression *fragment) (variable,
 		return variable{}, err
 	}
 	v := newVariable(name, "", valueType)
-	return v, v.setValue(f.runner.Host.GetValues(), value)
+	return v, v.setValue(f.runner.getValues(), value)
 }
 
 // resolveTypeName returns the type of a declaration.

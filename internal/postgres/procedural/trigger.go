@@ -161,7 +161,7 @@ func (f *frame) declareTriggerVariables(call firing) error {
 	for index, argument := range trigger.Arguments {
 		elements[index] = `"` + escaper.Replace(argument) + `"`
 	}
-	arguments, err := types.Text.Array.ParseText(f.runner.Host.GetValues(), fmt.Appendf(nil, "[0:%d]={%s}", len(elements)-1, strings.Join(elements, ",")))
+	arguments, err := types.Text.Array.ParseText(f.runner.getValues(), fmt.Appendf(nil, "[0:%d]={%s}", len(elements)-1, strings.Join(elements, ",")))
 	addVariable("tg_argv", types.Text.Array, arguments)
 	return err
 }

@@ -168,3 +168,8 @@ COMMIT;
 SELECT *, to_regclass('undone') FROM moods ORDER BY id;
 -- refused
 DO $$ BEGIN PERFORM 'a'::tsvector; EXCEPTION WHEN OTHERS THEN NULL; END $$;
+CREATE FUNCTION test_logic(a boolean, b boolean, x numeric) RETURNS boolean[] LANGUAGE plpgsql AS $$
+DECLARE p boolean := a AND b; q boolean := a OR b; r boolean := NOT a; s boolean := a IS NOT FALSE; t boolean := b IS TRUE; u boolean := x IS DISTINCT FROM 1.0;
+  v boolean := coalesce(a, b); w boolean := x <> 0 AND 1 / x > 0; y boolean := x IS NULL; z boolean := a IS FALSE;
+BEGIN RETURN ARRAY[p, q, r, s, t, u, v, w, y, z]; END $$;
+SELECT test_logic(a, b, x)::text FROM unnest('{t,f,NULL}'::boolean[]) a, unnest('{t,f,NULL}'::boolean[]) b, unnest('{0,1.00,NULL}'::numeric[]) x ORDER BY a, b, x;
