@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/builtin"
@@ -142,4 +144,32 @@ func (e *Executor) runBlock(statement *ast.DoStmt) error {
 		}
 	}
 	return e.routines.RunBlock(body)
+}
+
+// needsRowCopy reports whether COPY FROM must insert the rows of table one at a time.
+func (e *Executor) needsRowCopy(table *catalog.Relation, copied []*catalog.Column) (bool, error) {
+	scope := e.names.scope
+	triggers := scope.ListFiredTriggers(table.OID, catalog.EventInsert, nil)
+	if slices.ContainsFunc(triggers, func(trigger *catalog.Trigger) bool { return !trigger.IsRowLevel }) { // Each chunk is a statement.
+		return false, query.NewSQLError(sqlstate.FeatureNotSupported, "COPY FROM into a table with a statement trigger is not supported")
+	}
+	return len(triggers) > 0 || slices.ContainsFunc(table.ListColumns(), func(column *catalog.Column) bool {
+		return column.Default != nil && !slices.Contains(copied, column) &&
+			slices.ContainsFunc(column.Default.References, func(reference catalog.Reference) bool { return scope.FindRoutineByOID(reference.OID) != nil })
+	}), nil
+}
+
+// copyRowByRow reads the open copySource.
+func (e *Executor) copyRowByRow(table *catalog.Relation, columns []*catalog.Column) (rowCount int64, err error) {
+	rowCount, err = e.routines.InsertRows(table, columns, func() ([]query.Value, error) {
+		row, err := e.copySource.readRow()
+		if len(row) > directColumnCount {
+			row, _ = types.CutRow(slices.Clip(row[:directColumnCount]), row[directColumnCount].Bytes())
+		}
+		return row, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return rowCount, e.checkImmediateKeys()
 }

@@ -281,3 +281,31 @@ func (w *rowWriter) runDeleteAction(key catalog.TableConstraint, parent []query.
 	_, err := f.runCached(key.Constraint, sql+" WHERE "+strings.Join(terms, " AND "), arguments, conversion{})
 	return err
 }
+
+// InsertRows inserts rows of values for columns one at a time, as COPY must if the table has triggers, or defaults that
+// call functions. readRow returns nil after the last row.
+func (r *Runner) InsertRows(table *catalog.Relation, columns []*catalog.Column, readRow func() ([]query.Value, error)) (rowCount int64, err error) {
+	scope, f := r.Host.GetScope(), r.newHelperFrame(table)
+	arguments, names, parameters := make(variableStack, len(columns)), make([]string, len(columns)), make([]string, len(columns))
+	for index, column := range columns {
+		names[index], parameters[index] = types.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
+		arguments[index] = variable{name: parameters[index], declared: ir.Typed{Type: scope.GetType(column.Type), Modifier: column.Modifier}}
+	}
+	insert := &fragment{fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)",
+		scope.QualifyName(table.Schema, table.Name), strings.Join(names, ", "), strings.Join(parameters, ", "))}
+	for f.keepsQueue = true; ; {
+		row, err := readRow()
+		if err != nil {
+			return 0, err
+		} else if row == nil {
+			return rowCount, r.FireTriggers()
+		}
+		for index := range arguments {
+			arguments[index].value = row[index]
+		}
+		set, err := f.runCached(insert, insert.sql, arguments, conversion{})
+		if rowCount += set.rowCount; err != nil {
+			return 0, err
+		}
+	}
+}
