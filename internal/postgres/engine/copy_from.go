@@ -106,10 +106,11 @@ func (e *Executor) runCopy(statement *ast.CopyStmt, results query.ResultWriter) 
 	if err != nil {
 		return 0, err
 	}
-	if len(e.names.scope.ListFiredTriggers(table.OID, catalog.EventInsert, nil)) > 0 {
-		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "COPY FROM into a table with INSERT triggers is not supported")
+	var sql string
+	isRowByRow, err := e.needsRowCopy(table, columns)
+	if err == nil && !isRowByRow {
+		sql, err = e.formatCopyInsert(table, columns)
 	}
-	sql, err := e.formatCopyInsert(table, columns)
 	if err == nil {
 		err = e.requestAccess(AccessRows, "COPY FROM")
 	}
@@ -120,6 +121,9 @@ func (e *Executor) runCopy(statement *ast.CopyStmt, results query.ResultWriter) 
 	defer func() { e.copySource = nil }()
 	if err = e.copySource.open(columns, e.statement.Parameters[0].Bytes(), e.statement.Parameters[1].Integer()); err != nil {
 		return 0, err
+	}
+	if isRowByRow {
+		return e.copyRowByRow(table, columns)
 	}
 	e.Violations.startWrite(len(listOwnKeys(table)) > 0)
 	if rowCount, err = e.connection.RunStep(sql, nil, nil); err != nil {

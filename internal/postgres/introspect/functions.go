@@ -106,7 +106,7 @@ func init() {
 	implementPrivileges()
 	implementRowFunctions()
 	// No object of these kinds exists.
-	implementConstant(`pg_get_triggerdef pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
+	implementConstant(`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
 		pg_get_statisticsobjdef_expressions pg_get_function_sqlbody pg_get_replica_identity_index pg_partition_root pg_statistics_obj_is_visible`, nil)
 	implementConstant("pg_is_in_recovery pg_is_other_temp_schema", false)
 	implementConstant("pg_my_temp_schema", 0)
@@ -119,12 +119,6 @@ func init() {
 	implement("pg_relation_is_publishable", func(c *call) any {
 		if relation := c.findRelation(0); relation != nil {
 			return relation.Kind == catalog.KindTable && !relation.IsSystem()
-		}
-		return nil
-	})
-	implement("pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments", func(c *call) any {
-		if builtin.FindFunction(c.getOID(0)) != nil {
-			c.err = query.NewSQLError(sqlstate.FeatureNotSupported, "printing the signature of a built-in function is not supported")
 		}
 		return nil
 	})
@@ -260,7 +254,7 @@ func implementNames() {
 		}
 		return nil
 	})
-	implementConstant("pg_function_is_visible pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_collation_is_visible", true)
+	implementConstant("pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_collation_is_visible", true)
 	implement("pg_get_userbyid", func(c *call) any {
 		name := getRoleName(c.session, c.getOID(0))
 		return selectValue(name != "", name, fmt.Sprintf("unknown (OID=%d)", c.getOID(0)))

@@ -53,7 +53,6 @@ func init() {
 			}
 		}
 	})
-	define("pg_proc", onNothing, addFunctions)
 	define("pg_operator", onNothing, func(b *builder) {
 		for _, operator := range builtin.ListOperators() {
 			b.addRow("oid", operator.OID, "oprname", operator.Name, "oprnamespace", catalog.SystemSchemaOID, "oprowner", catalog.OwnerOID,

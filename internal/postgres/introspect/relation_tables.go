@@ -57,7 +57,7 @@ func hasForeignKey(table *catalog.Relation) bool {
 
 // hasTriggers is true where PostgreSQL enforces a foreign key with triggers. psql shows the keys only then.
 func (b *builder) hasTriggers(table *catalog.Relation) bool {
-	return hasForeignKey(table) || len(b.scope.ListReferencingKeys(table.OID)) > 0
+	return hasForeignKey(table) || len(b.scope.ListReferencingKeys(table.OID)) > 0 || len(b.scope.ListTriggers(table.OID)) > 0
 }
 
 func addClasses(b *builder) {
@@ -228,13 +228,17 @@ func (b *builder) addReferences(dependent address, references []catalog.Referenc
 	for index, reference := range references {
 		isCovered := reference.Column == 0 && slices.ContainsFunc(references, func(other catalog.Reference) bool { return other.OID == reference.OID && other.Column != 0 })
 		if !isCovered && !slices.Contains(references[:index], reference) {
-			class := selectValue(b.scope.FindRelationByOID(reference.OID) != nil, relationClass, typeClass)
+			class := typeClass
+			if object := b.scope.FindObject(reference.OID); object != nil {
+				class = getClass(object)
+			}
 			b.addDependency(dependent, address{class, reference.OID, reference.Column}, selectValue(reference.OID == table, kind, "n"))
 		}
 	}
 }
 
 func addDependencies(b *builder) {
+	addRoutineDependencies(b)
 	for _, enum := range listObjects[*catalog.UserType](b) {
 		b.addDependency(address{typeClass, enum.OID, 0}, address{schemaClass, enum.Schema, 0}, "n")
 		b.addDependency(address{typeClass, enum.ArrayOID, 0}, address{typeClass, enum.OID, 0}, "i")
@@ -291,6 +295,10 @@ func addRelationDependencies(b *builder, relation *catalog.Relation) {
 
 func getClass(object catalog.Object) catalog.OID {
 	switch object.(type) {
+	case *catalog.Routine:
+		return routineClass
+	case *catalog.Trigger:
+		return triggerClass
 	case *catalog.Schema:
 		return schemaClass
 	case *catalog.UserType:

@@ -58,6 +58,8 @@ func (r Resolver) ResolveObject(referenceType *types.Type, name string) (types.O
 		return typed.Type.OID, nil
 	case types.Regprocedure:
 		return r.resolveSignature(name)
+	case types.Regproc:
+		return r.resolveSimpleName(referenceType, name)
 	}
 	parts, isValid := types.SplitIdentifiers(name, '.')
 	if len(parts) == 2 && parts[0] == "pg_catalog" {
@@ -89,7 +91,7 @@ func (r Resolver) resolveSimpleName(referenceType *types.Type, name string) (typ
 		}
 		return 0, query.NewSQLError(sqlstate.UndefinedObject, `collation "%s" for encoding "UTF8" does not exist`, name)
 	case types.Regproc:
-		switch functions := builtin.FindFunctions(name); len(functions) {
+		switch functions := listNamedFunctions(*r.Scope, name); len(functions) {
 		case 0:
 			return 0, query.NewSQLError(sqlstate.UndefinedFunction, `function "%s" does not exist`, name)
 		case 1:
@@ -110,7 +112,7 @@ func (r Resolver) resolveSignature(signature string) (types.OID, error) {
 		}
 		argumentTypes = append(argumentTypes, typed.Type)
 	}
-	for _, function := range builtin.FindFunctions(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(name)), "pg_catalog.")) {
+	for _, function := range listNamedFunctions(*r.Scope, name) {
 		if slices.Equal(function.ArgumentTypes, argumentTypes) {
 			return function.OID, nil
 		}
@@ -132,6 +134,8 @@ func (r Resolver) FormatObject(referenceType *types.Type, oid types.OID) string 
 		return getRoleName(nil, oid)
 	case referenceType == types.Regcollation && catalog.CollationNames[oid] != "":
 		return types.QuoteIdentifier(catalog.CollationNames[oid])
+	case (referenceType == types.Regproc || referenceType == types.Regprocedure) && scope.FindRoutineByOID(oid) != nil:
+		return formatRoutineReference(scope, scope.FindRoutineByOID(oid), referenceType == types.Regprocedure)
 	case referenceType == types.Regproc && function != nil && len(builtin.FindFunctions(function.Name)) > 1:
 		return "pg_catalog." + types.QuoteIdentifier(function.Name)
 	case referenceType == types.Regproc && function != nil:

@@ -34,6 +34,10 @@ func init() {
 	implementSignature("pg_get_function_arguments", func(p *printer, routine *catalog.Routine) string { return p.formatParameters(routine, true) })
 	implementSignature("pg_get_function_identity_arguments", func(p *printer, routine *catalog.Routine) string { return p.formatParameters(routine, false) })
 	implementSignature("pg_get_functiondef", (*printer).formatRoutine)
+	implement("pg_function_is_visible", func(c *call) any {
+		routine := c.scope.FindRoutineByOID(c.getOID(0))
+		return routine == nil || isRoutineVisible(c.scope, routine)
+	})
 	implement("pg_get_triggerdef", func(c *call) any {
 		if trigger, isTrigger := c.scope.FindObject(c.getOID(0)).(*catalog.Trigger); isTrigger {
 			c.isPretty = c.getFlag(1)
@@ -217,7 +221,9 @@ func (p *printer) formatRoutine(routine *catalog.Routine) string {
 // isRoutineVisible reports whether the search path finds routine for its name and arguments.
 func isRoutineVisible(scope catalog.Scope, routine *catalog.Routine) bool {
 	overloads := scope.ResolveRoutines("", routine.Name)
-	index := slices.IndexFunc(overloads, func(other *catalog.Routine) bool { return formatInputTypes(scope, other) == formatInputTypes(scope, routine) })
+	index := slices.IndexFunc(overloads, func(other *catalog.Routine) bool {
+		return formatInputTypes(scope, other) == formatInputTypes(scope, routine)
+	})
 	return index >= 0 && overloads[index] == routine
 }
 

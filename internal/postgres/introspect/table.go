@@ -50,6 +50,8 @@ const (
 type generator struct {
 	addRows    func(b *builder)
 	dependency dependency
+	// addBuiltIns, if set, adds the rows that every database has.
+	addBuiltIns func(b *builder)
 }
 
 var (
@@ -59,14 +61,14 @@ var (
 )
 
 func define(name string, dependency dependency, addRows func(b *builder)) {
-	generators[name] = generator{addRows, dependency}
+	generators[name] = generator{addRows: addRows, dependency: dependency}
 }
 
 // emptyViews lists the views of objects that cannot exist. Any other view without a generator is refused, and any
 // such table is empty.
 var emptyViews = strings.Fields(`pg_group pg_policies pg_rules pg_matviews pg_publication_tables pg_available_extensions
 	pg_available_extension_versions pg_prepared_xacts pg_seclabels pg_user_mappings pg_replication_slots pg_stats pg_stats_ext pg_stats_ext_exprs
-	attributes column_domain_usage domain_constraints domain_udt_usage domains parameters routines triggered_update_columns triggers transforms
+	attributes column_domain_usage domain_constraints domain_udt_usage domains transforms
 	user_defined_types column_options foreign_data_wrapper_options foreign_data_wrappers foreign_server_options foreign_servers
 	foreign_table_options foreign_tables user_mapping_options user_mappings`)
 
@@ -173,6 +175,8 @@ func (t *systemTable) parseBuiltIns() *rowSet {
 	}
 	if generator, found := generators[t.Name]; found && generator.dependency == onNothing {
 		generator.addRows(b)
+	} else if generator.addBuiltIns != nil {
+		generator.addBuiltIns(b)
 	}
 	return newRowSet(slices.Clip(b.rows))
 }

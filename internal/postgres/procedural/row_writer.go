@@ -272,7 +272,7 @@ func (w *rowWriter) runDeleteAction(key catalog.TableConstraint, parent []query.
 		arguments = append(arguments, variable{name: parameter, declared: ir.NewTyped(scope.GetType(w.Table.GetColumn(number).Type)), value: parent[number]})
 		terms, assignments = append(terms, name+" = "+parameter), append(assignments, name+" = "+strings.TrimPrefix(key.ForeignKey.OnDelete.GetKeywords(), "SET "))
 	}
-	table := types.QuoteIdentifier(scope.FindSchemaByOID(key.Table.Schema).Name) + "." + types.QuoteIdentifier(key.Table.Name)
+	table := scope.QualifyName(key.Table.Schema, key.Table.Name)
 	sql := fmt.Sprintf("UPDATE %s SET %s", table, strings.Join(assignments, ", "))
 	if key.ForeignKey.OnDelete == catalog.ActionCascade {
 		sql = "DELETE FROM " + table
