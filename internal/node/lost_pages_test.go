@@ -10,6 +10,7 @@ import (
 	"quorate/internal/harness/require"
 	"quorate/internal/node/archiver"
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/storage/archive"
 	"quorate/internal/storage/objectstore"
 )
@@ -60,7 +61,7 @@ func (n *testNode) trySQL(sql string) error {
 func (n *testNode) expectLostPage(sql string) {
 	n.t.Helper()
 	err := n.trySQL(sql)
-	if query.GetClass(err) != query.ClassSQL || !strings.Contains(fmt.Sprint(err), "no reachable member has an intact copy") {
+	if err == nil || sqlstate.ConvertError(err).Code != sqlstate.DataCorrupted || !strings.Contains(fmt.Sprint(err), "no reachable member has an intact copy") {
 		n.t.Fatalf("error of %.40s = %v, expected a lost page", sql, err)
 	}
 }

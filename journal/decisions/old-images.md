@@ -31,7 +31,8 @@ an objection if its own view lacks it. Within the fault budget the order of the 
 - The first schedule passed without the rule: followers refuse to overwrite committed entries, so the returning disk won the election and committed nothing. The displacement needs a
   compacted log on that disk, and then happens through a snapshot.
 
-Not done: the archive still infers its histories from clocks and tmpfs files, and commit times can still decrease.
+Not done: the archive still infers its histories from clocks and tmpfs files, and commit times can still decrease. Taking the maximum with the previous
+time is not enough: one leader with a clock far ahead would then fix every later time, which `restore --time` and the log's age rely on. That rule needs a bound, such as the clocks of a quorum.
 
 ## Counters
 

@@ -22,6 +22,7 @@ var codesBySQLiteCode = map[int]Code{
 	5:    LockNotAvailable,             // SQLITE_BUSY
 	8:    ReadOnlyTransaction,          // SQLITE_READONLY
 	9:    QueryCanceled,                // SQLITE_INTERRUPT
+	11:   DataCorrupted,                // SQLITE_CORRUPT
 	18:   ProgramLimitExceeded,         // SQLITE_TOOBIG
 	19:   IntegrityConstraintViolation, // SQLITE_CONSTRAINT
 	20:   DatatypeMismatch,             // SQLITE_MISMATCH

@@ -89,6 +89,7 @@ const (
 	IdleSessionTimeout           Code = "57P05"
 	RaiseException               Code = "P0001"
 	InternalError                Code = "XX000"
+	DataCorrupted                Code = "XX001"
 )
 
 // Error is the content of an ErrorResponse message.
