@@ -18,6 +18,7 @@ func (n *Node) newHealthService() *health.Service {
 		Replicator: n.replicator, Transport: n.transport, Traffic: &n.traffic, Logger: n.config.Logger, IsEnabled: n.UsesRelease060,
 		DiskProbePath:     filepath.Join(statemachine.GetTemporaryDirectory(n.config.DataDirectory), "disk-probe.tmp"),
 		IsInPreferredZone: n.config.PreferredLeaderZone != "" && n.config.PreferredLeaderZone == n.config.Addresses.Zone,
+		IsCold:            n.machine.IsCold,
 		IsWaitingForDisk: func() bool {
 			_, isWaiting := n.machine.Store.GetWriterWait()
 			return isWaiting

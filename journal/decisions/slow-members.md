@@ -60,6 +60,9 @@ The leader decides who sheds. If each member decided, two tables of slightly dif
 | Reading those traces | A leader with 43 ms stayed beside a voter with 23 ms, since the ratio was under 2 | A third is enough where the minimum round trips explain it. 1,000 seeds then kept 4/3 of the best commit time, plus 5 ms |
 | Five machines | Two transfers during a bulk load by one client. Its appends probably queued the probes; stolen time is the other candidate | The rule for 4 MiB/s |
 | Five machines | A leader with 2% loss was not detected in 25 s, while the write p99 was 93 to 164. Its connections are busy, so TCP repairs a loss within a round trip; clients' connections wait 200 ms | The loss rate from `TCP_INFO`, at 200 ms for each loss |
+| A model-written review, in the simulator | A preferred or central voter that failed every 10 s got the leadership back each time: 23 terms in 2 minutes | The others remember its failures as leader by node ID: at most 8. Counting every restart would have suspended all voters under churn |
+| The same | A load that slows any leader's disk, and so its probe, gave 218 terms in 4 minutes | After two futile transfers the disk loses its privilege: 2 terms |
+| The same | A shared cause that set in after 8 s gave 22 terms in 10 minutes | Any transfer from the third on doubles the wait: 9 |
 | Three processes | A shedding member took its clients back when a voter died, because the minority shrank | The limit counts slots |
 
 We expected sparse probes to see loss as clients do. That holds between followers, but not on the one node that matters most.

@@ -50,6 +50,7 @@ const (
 	CauseJitter    Cause = "packet loss or pauses"
 	CauseProcessor Cause = "processor"
 	CauseDisk      Cause = "disk"
+	CauseCold      Cause = "cold cache"
 	CauseApply     Cause = "apply lag"
 )
 
@@ -72,7 +73,7 @@ type Member struct {
 	Jitter time.Duration
 	// Delay is what the member adds to its clients' requests. LeaderDelay estimates the wait of a request if it led.
 	Delay, LeaderDelay time.Duration
-	// SlowCause is set while Delay is clearly worse than the median of the other voters.
+	// SlowCause is set while Delay is clearly worse than the median of the other voters, or the member is cold.
 	SlowCause Cause
 	// HasCapacity says that the member is not slow and has processor time to spare.
 	HasCapacity bool
@@ -209,7 +210,9 @@ func (a *Assessment) computeDelays(quorumSize int) {
 		medianDelay := findMedianOf(others, func(voter *Member) time.Duration { return voter.Delay })
 		medianPath := findMedianOf(others, func(voter *Member) time.Duration { return voter.QuorumPath })
 		member.isFar = isClearlyFarther(member.Delay, member.QuorumPath, medianDelay, medianPath)
-		if member.isFar || isClearlyWorse(member.Delay, medianDelay) {
+		if member.IsCold && (a.Leader == nil || !a.Leader.IsCold) {
+			member.SlowCause = CauseCold
+		} else if member.isFar || isClearlyWorse(member.Delay, medianDelay) {
 			member.SlowCause = a.findCause(member)
 		}
 		member.HasCapacity = member.SlowCause == "" && member.UtilizationPercent < maxUtilizationPercent && member.QueueDelay < maxQueueDelay

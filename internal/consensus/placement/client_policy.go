@@ -33,7 +33,9 @@ type clientState struct {
 }
 
 func (s *clientState) observe(now time.Duration, member *Member) {
-	if s.isSlow = s.slowness.observe(member.SlowCause != "", member.isFar, confirmationTime); s.isSlow {
+	// A learner is slow because it catches up, which says nothing about the voter that it becomes.
+	isSlow := member.SlowCause != "" && member.SlowCause != CauseCold && member.IsVoter
+	if s.isSlow = s.slowness.observe(isSlow, member.isFar, confirmationTime); s.isSlow {
 		s.slowAt = now
 	}
 }
@@ -47,7 +49,7 @@ func (s *clientState) getSuspicion() time.Duration {
 
 // isHolding reports whether a member that sheds its clients has yet to prove that it is healthy.
 func (s *clientState) isHolding(now time.Duration) bool {
-	return s.isShedding && now-s.slowAt < minHoldTime<<min(s.shedCount-1, maxHoldShift)
+	return s.isShedding && s.slowAt != 0 && now-s.slowAt < minHoldTime<<min(s.shedCount-1, maxHoldShift)
 }
 
 func (s *clientState) applyVerdict(now time.Duration, isShedding bool) {
@@ -55,7 +57,7 @@ func (s *clientState) applyVerdict(now time.Duration, isShedding bool) {
 		s.shedCount = 0
 	}
 	if isShedding && !s.isShedding {
-		s.shedCount, s.slowAt = s.shedCount+1, now
+		s.shedCount++
 	}
 	if s.isShedding = isShedding; isShedding {
 		s.shedAt = now
@@ -72,11 +74,11 @@ func (s *clientState) computeShare(now time.Duration) float64 {
 // clientPolicy has the state of each member of the view.
 type clientPolicy map[membership.Incarnation]*clientState
 
-// selectShedding runs on the leader, which never sheds. It returns a minority of slotCount at most.
+// selectShedding runs on the leader, which never sheds. It returns a minority of the voters at most.
 func (p clientPolicy) selectShedding(now time.Duration, a *Assessment, slotCount int) (shedding []membership.Incarnation) {
 	remaining, maxCount := a.listVoters(nil), (slotCount-1)/2
 	candidates := slices.DeleteFunc(a.listVoters(a.Leader), func(voter *Member) bool {
-		return !p[voter.Incarnation].isSlow && !p[voter.Incarnation].isHolding(now)
+		return voter.SlowCause != CauseCold && !p[voter.Incarnation].isSlow && !p[voter.Incarnation].isHolding(now)
 	})
 	// Those that shed already keep their turn, because an exchange would move many connections for little.
 	slices.SortStableFunc(candidates, func(a, b *Member) int {
@@ -89,6 +91,12 @@ func (p clientPolicy) selectShedding(now time.Duration, a *Assessment, slotCount
 		others := slices.DeleteFunc(slices.Clone(remaining), func(voter *Member) bool { return voter == candidate })
 		if len(shedding) < maxCount && canAbsorbClients(others, p[candidate.Incarnation].isShedding) {
 			shedding, remaining = append(shedding, candidate.Incarnation), others
+		}
+	}
+	// A cold learner has no clients, and gets none in the moment after its promotion.
+	for _, member := range a.Members {
+		if !member.IsVoter && member.SlowCause == CauseCold {
+			shedding = append(shedding, member.Incarnation)
 		}
 	}
 	return shedding

@@ -21,6 +21,12 @@ const (
 	// minRetryInterval follows the first transfer of a term, because a failed one stops the service for a moment.
 	minRetryInterval = time.Second
 	maxBackoffShift  = 8
+	// From toleratedHandoverCount recent handovers in the cluster on, each further one takes twice as long.
+	toleratedHandoverCount = 3
+	// A slow disk stops having an immediate effect after maxFutileDiskCount handovers in a row that did not help.
+	maxFutileDiskCount = 2
+	// settlingTime is the start of a term, in which reconnecting clients and cold caches make any leader slow.
+	settlingTime = time.Second
 )
 
 // evidence measures for how much longer a condition has held than not, up to a limit.
@@ -53,16 +59,18 @@ type leaderPolicy struct {
 	// handoverCount counts the recent handovers for being slow. The last began at handoverAt.
 	handoverCount int
 	handoverAt    time.Duration
+	// futileCount is that of the term which the last one ended.
+	futileCount uint64
 }
 
-// leaderTerm is zero while the process does not lead.
+// leaderTerm starts again in each term.
 type leaderTerm struct {
 	startedAt            time.Duration
 	slowness, preference evidence
-	// isCauseShared says that the handover which began this term did not help.
-	isCauseShared bool
-	attemptCount  int
-	retryAt       time.Duration
+	// futileCount is the number of consecutive handovers, up to the one that began this term, that did not help.
+	futileCount  uint64
+	attemptCount int
+	retryAt      time.Duration
 }
 
 func (p *leaderPolicy) describeHandovers(now time.Duration, report *Report) {
@@ -71,7 +79,7 @@ func (p *leaderPolicy) describeHandovers(now time.Duration, report *Report) {
 		p.handoverCount = 0
 	}
 	if p.handoverCount > 0 {
-		report.HandoverCount, report.HandoverAge = uint64(p.handoverCount), age
+		report.HandoverCount, report.HandoverAge, report.FutileCount = uint64(p.handoverCount), age, p.futileCount
 		report.IsSuspended = age < minSuspension<<min(p.handoverCount-1, maxBackoffShift)
 	}
 }
@@ -87,7 +95,7 @@ func rankSuccessors(a *Assessment) []*Member {
 	voters = slices.DeleteFunc(voters, func(voter *Member) bool { return voter.isWorseLeader(best) })
 	classify := func(voter *Member) int {
 		switch {
-		case voter.IsSuspended || voter.ClientShare < 1:
+		case voter.IsSuspended || voter.IsCold || voter.ClientShare < 1:
 			return 2
 		case !voter.IsInPreferredZone:
 			return 1
@@ -111,18 +119,23 @@ func (p *leaderPolicy) selectTargets(now time.Duration, a *Assessment) (targets 
 		case voter.CannotLead:
 		case isFaster && hasFasterDisk(a, voter):
 			withFasterDisk = append(withFasterDisk, voter)
-		case voter.IsSuspended || voter.ClientShare < 1:
+		case voter.IsSuspended || voter.IsCold || voter.ClientShare < 1:
 		case isFaster:
 			faster = append(faster, voter)
 		case voter.IsInPreferredZone && !leader.IsInPreferredZone && voter.LeaderDelay < leader.LeaderDelay*5/4+minDelayExcess/2:
 			preferred = append(preferred, voter)
 		}
 	}
-	isSlow := term.slowness.observe(len(faster) > 0, slices.ContainsFunc(faster, leader.isFartherLeader), p.computeConfirmationTime(now, followers))
+	term.detectFutileHandover(now, followers, len(withFasterDisk) > 0)
+	if term.futileCount >= maxFutileDiskCount {
+		faster, withFasterDisk = slices.Concat(withFasterDisk, faster), nil
+	}
+	isFar := slices.ContainsFunc(faster, leader.isFartherLeader)
+	isSlow := term.slowness.observe(isFar || len(faster) > 0 && now-term.startedAt >= settlingTime, isFar, p.computeConfirmationTime(followers))
 	isMisplaced := term.preference.observe(len(preferred) > 0, false, confirmationTime)
 	switch {
 	case now < term.retryAt:
-	case len(withFasterDisk) > 0: // The probes ran the same work on each disk, so neither load nor chance explains them.
+	case len(withFasterDisk) > 0: // The probes ran the same work on each disk, so chance does not explain them.
 		return withFasterDisk, CauseDisk
 	case leader.HasRunningJob:
 	case isSlow:
@@ -139,27 +152,34 @@ func hasFasterDisk(a *Assessment, candidate *Member) bool {
 	return isClearlyWorse(candidate.LeaderDelay+savedWait, candidate.LeaderDelay)
 }
 
-// computeConfirmationTime is four times as long for each recent handover in the cluster, if the last did not help.
-func (p *leaderPolicy) computeConfirmationTime(now time.Duration, followers []*Member) time.Duration {
-	term, handoverCount := &p.term, p.handoverCount
-	termAge := now - term.startedAt
-	isSlowAtOnce := termAge < sharedCauseTime && term.slowness.excess >= confirmationTime-2*Interval
+// detectFutileHandover notices that this leader is as slow as the one from which it has just taken over.
+func (t *leaderTerm) detectFutileHandover(now time.Duration, followers []*Member, hasSlowDisk bool) {
+	termAge := now - t.startedAt
+	if termAge >= sharedCauseTime || !hasSlowDisk && t.slowness.excess < confirmationTime-2*Interval {
+		return
+	}
+	for _, follower := range followers {
+		if follower.HandoverCount > 0 && follower.HandoverAge < termAge+silenceTimeout {
+			t.futileCount = max(t.futileCount, follower.FutileCount+1)
+		}
+	}
+}
+
+// computeConfirmationTime is four times as long for each futile handover. It also grows with the cluster's
+// recent handovers, because a shared cause may take long to set in.
+func (p *leaderPolicy) computeConfirmationTime(followers []*Member) time.Duration {
+	handoverCount := p.handoverCount
 	for _, follower := range followers {
 		handoverCount += int(follower.HandoverCount)
-		isPredecessor := follower.HandoverCount > 0 && follower.HandoverAge < termAge+silenceTimeout
-		term.isCauseShared = term.isCauseShared || isSlowAtOnce && isPredecessor
 	}
-	if term.isCauseShared {
-		return confirmationTime << min(2*handoverCount, maxBackoffShift)
-	}
-	return confirmationTime
+	return confirmationTime << min(max(2*int(p.term.futileCount), handoverCount+1-toleratedHandoverCount), maxBackoffShift)
 }
 
 // recordTransfer notes that a transfer has started. If the term continues, it has failed.
 func (p *leaderPolicy) recordTransfer(now time.Duration, cause Cause) {
 	term := &p.term
 	if cause != "" {
-		if p.handoverAt = now; term.attemptCount == 0 || p.handoverCount == 0 {
+		if p.handoverAt, p.futileCount = now, term.futileCount; term.attemptCount == 0 || p.handoverCount == 0 {
 			p.handoverCount++
 		}
 	}

@@ -43,7 +43,9 @@ type Monitor struct {
 	assessment *Assessment
 	report     *raft.HealthFields
 	leadership leaderPolicy
+	// leaderTerm is the last term in which an evaluation found a leader.
 	leaderTerm raft.Term
+	failures   leaderFailures
 	clients    clientPolicy
 	// shedding is the verdict of a leader at verdictAt.
 	shedding  []membership.Incarnation
@@ -58,7 +60,7 @@ func NewMonitor(self *membership.Process, core *raft.Core, readClock func() time
 	}
 	return &Monitor{
 		self: self, core: core, endpoint: endpoint, readClock: readClock, round: endpoint.Round(),
-		peers: map[membership.Incarnation]*peer{}, assessment: &Assessment{}, clients: clientPolicy{},
+		peers: map[membership.Incarnation]*peer{}, assessment: &Assessment{}, clients: clientPolicy{}, failures: leaderFailures{},
 	}
 }
 
@@ -192,6 +194,7 @@ func (m *Monitor) collectReports(now time.Duration, state *raft.State, own *Repo
 		default:
 			continue
 		}
+		member.IsSuspended = member.IsSuspended || m.failures.isSuspended(now, row.NodeID)
 		if link := own.findLink(row.Incarnation); link != nil {
 			member.RoundTrip = link.Median
 		}
@@ -203,16 +206,32 @@ func (m *Monitor) collectReports(now time.Duration, state *raft.State, own *Repo
 	return a
 }
 
+// observeLeader notices the first evaluation under a new leader.
+func (m *Monitor) observeLeader(now time.Duration, state *raft.State) {
+	if state.Leader == nil || state.IsLeaderSuspected {
+		return
+	}
+	suspectID := m.core.TakeSuspectedLeader()
+	if state.Term == m.leaderTerm {
+		return
+	}
+	if suspectID != "" {
+		m.failures.recordFailure(now, suspectID)
+	}
+	m.leaderTerm, m.leadership.term = state.Term, leaderTerm{startedAt: now}
+	m.core.SetLeaderBusy(false)
+}
+
 func (m *Monitor) evaluate(now time.Duration, state *raft.State) {
+	m.observeLeader(now, state)
 	report := m.buildReport(now, state)
 	a := m.collectReports(now, state, report)
 	a.computeDelays(state.LatestView.Members.QuorumSize())
 	m.placeClients(now, a, state.LatestView.Members.CountSlots())
-	m.core.SetLeaderBusy(a.Leader != nil && a.Leader.HasRunningJob)
-	m.core.SetPathRoundTrip(a.PathRoundTrip)
-	if !state.IsLeader || state.Term != m.leaderTerm {
-		m.leadership.term, m.leaderTerm = leaderTerm{startedAt: now}, state.Term
+	if a.Leader != nil { // The last report of a silent leader stays in force.
+		m.core.SetLeaderBusy(a.Leader.HasRunningJob)
 	}
+	m.core.SetPathRoundTrip(a.PathRoundTrip)
 	if state.IsLeader {
 		report.HasVerdicts, report.Successors, report.Shedding = true, m.placeLeadership(now, a), m.shedding
 		m.core.SetSuccessionOrder(report.Successors)

@@ -26,6 +26,8 @@ type Conditions struct {
 	LossRates map[string]float64
 	// CannotLead is set while the node stops or lacks disk space.
 	CannotLead bool
+	// IsCold is set while the node loads the pages that its clients would need.
+	IsCold bool
 	// IsInPreferredZone breaks ties between candidates.
 	IsInPreferredZone bool
 	// HasRunningJob is set while a change of leader would discard long work.
@@ -41,9 +43,11 @@ type Report struct {
 	// HandoverCount is how often the sender has recently given up the leadership for being slow, and
 	// HandoverAge the time since the last. IsSuspended says that it should not lead again yet.
 	HandoverCount uint64
-	HandoverAge   time.Duration
-	IsSuspended   bool
-	Links         []Link
+	// FutileCount is the number of handovers directly before that one which did not help.
+	FutileCount uint64
+	HandoverAge time.Duration
+	IsSuspended bool
+	Links       []Link
 	// Only a leader sets the verdicts: the order in which the voters campaign, and those that shed their clients.
 	HasVerdicts          bool
 	Successors, Shedding []membership.Incarnation
@@ -66,11 +70,11 @@ func (r *Report) listDurations() []*time.Duration {
 }
 
 func (r *Report) listCounts() []*uint64 {
-	return []*uint64{&r.UtilizationPercent, &r.ProcessorCount, &r.HandoverCount, &r.LogBytesPerSecond}
+	return []*uint64{&r.UtilizationPercent, &r.ProcessorCount, &r.HandoverCount, &r.LogBytesPerSecond, &r.FutileCount}
 }
 
 func (r *Report) listFlags() []*bool {
-	return []*bool{&r.CannotLead, &r.IsInPreferredZone, &r.HasRunningJob, &r.IsSuspended, &r.HasVerdicts}
+	return []*bool{&r.CannotLead, &r.IsInPreferredZone, &r.HasRunningJob, &r.IsSuspended, &r.HasVerdicts, &r.IsCold}
 }
 
 func encodeReport(report *Report) []byte {

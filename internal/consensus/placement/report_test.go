@@ -14,9 +14,9 @@ func newExampleReport() *Report {
 	return &Report{
 		Conditions: Conditions{
 			QueueDelay: unit, DiskWait: 2 * unit, DiskProbeTime: 3 * unit, ClientReadP99: 4 * unit, ClientWriteP99: 5 * unit,
-			UtilizationPercent: 6, ProcessorCount: 7, CannotLead: true, IsInPreferredZone: true, HasRunningJob: true,
+			UtilizationPercent: 6, ProcessorCount: 7, CannotLead: true, IsCold: true, IsInPreferredZone: true, HasRunningJob: true,
 		},
-		SyncTime: 8 * unit, ApplyLag: 9 * unit, LogBytesPerSecond: 19, HandoverCount: 10, HandoverAge: 11 * unit, IsSuspended: true,
+		SyncTime: 8 * unit, ApplyLag: 9 * unit, LogBytesPerSecond: 19, FutileCount: 20, HandoverCount: 10, HandoverAge: 11 * unit, IsSuspended: true,
 		Links:       []Link{{membership.Incarnation{12}, 13 * unit, 14 * unit, 15 * unit}},
 		HasVerdicts: true, Successors: []membership.Incarnation{{16}, {17}}, Shedding: []membership.Incarnation{{18}},
 	}

@@ -71,7 +71,9 @@ type failureDetector struct {
 	// suspect is the last leader that was suspected for its silence, which began at suspectContactAt.
 	suspect          membership.Incarnation
 	suspectContactAt time.Duration
-	isLeaderBusy     bool
+	// lastSuspectID is the result of TakeSuspectedLeader.
+	lastSuspectID membership.NodeID
+	isLeaderBusy  bool
 }
 
 func (d *failureDetector) addDelay(now, delay time.Duration) {
@@ -178,7 +180,7 @@ func (c *Core) suspectLeader() {
 	if c.lag.computeLag(c.now) > c.config.applyLagLimit() || c.isImpaired() {
 		rank += 3 * c.log.latestView().Members.CountSlots()
 	}
-	c.follower.isSuspected = true
+	c.follower.isSuspected, c.detector.lastSuspectID = true, leader.NodeID
 	c.addContact(leader.Addresses.Peer, false)
 	c.electionDeadline = c.now + time.Duration(rank)*c.config.rankDelay() + c.computeSlowVoterDelay()
 }

@@ -64,6 +64,12 @@ func (c *Core) computeSlowVoterDelay() time.Duration {
 // leader later. A reset connection still counts at once.
 func (c *Core) SetLeaderBusy(isBusy bool) { c.detector.isLeaderBusy = isBusy }
 
+// TakeSuspectedLeader returns the last leader since the previous call that was silent, disconnected or impaired, or "".
+func (c *Core) TakeSuspectedLeader() (nodeID membership.NodeID) {
+	nodeID, c.detector.lastSuspectID = c.detector.lastSuspectID, ""
+	return nodeID
+}
+
 // GetApplyLag returns for how long the database has lacked an entry that the leader had announced as
 // committed. It is 0 below the lag at which a follower forwards its reads.
 func (c *Core) GetApplyLag() time.Duration {

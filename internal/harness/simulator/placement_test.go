@@ -322,6 +322,69 @@ func TestPlacementNeitherFlapsNorCascades(t *testing.T) {
 		}))
 }
 
+// makeLeadersSlow gives each voter conditions once it has led for delay.
+func (f *fleet) makeLeadersSlow(delay time.Duration, conditions placement.Conditions) {
+	for _, member := range f.members {
+		var followedAt time.Duration
+		f.machines[member].getConditions = func() placement.Conditions {
+			if !isLeading(member) {
+				followedAt = f.now
+			} else if f.now-followedAt > delay {
+				return conditions
+			}
+			return placement.Conditions{DiskProbeTime: 10 * time.Millisecond}
+		}
+	}
+}
+
+func TestLeadershipBacksOffFromRecurringCauses(t *testing.T) {
+	expectFewTerms := func(f *fleet, duration time.Duration, maxCount int) {
+		termCount := f.countTerms(duration)
+		f.expectTrue(termCount >= 2 && termCount <= maxCount, "2 to %d terms in %s, not %d", maxCount, duration, termCount)
+	}
+	scenarios := []scenario{
+		withFleet("a load that makes any leader's disk slow", 3, func(f *fleet, _, _, _ *host) {
+			f.makeLeadersSlow(time.Second, placement.Conditions{DiskWait: 50 * time.Millisecond, DiskProbeTime: 125 * time.Millisecond, HasRunningJob: true})
+			expectFewTerms(f, time.Minute, 2)
+		}),
+		withFleet("a shared cause that sets in late", 3, func(f *fleet, _, _, _ *host) {
+			f.makeLeadersSlow(8*time.Second, buildConditions(30, 50*time.Millisecond))
+			expectFewTerms(f, 4*time.Minute, 8)
+		}),
+	}
+	for name, injectFault := range map[string]func(*fleet, *host){
+		"crashes": func(_ *fleet, target *host) { target.killProcess(); target.scheduleStart(time.Second) },
+		"loses its link": func(f *fleet, target *host) {
+			target.links = links{}
+			f.scheduleEvent(2*time.Second, nil, f.healNetwork)
+		},
+		"has a disk that hangs": func(_ *fleet, target *host) { target.hangDisk(2 * time.Second) },
+	} {
+		scenarios = append(scenarios, withFleet("a preferred voter that "+name+" every 10 s", 3, func(f *fleet, _, b, _ *host) {
+			f.machines[b].getConditions = func() placement.Conditions { return placement.Conditions{IsInPreferredZone: true} }
+			for number := range 12 {
+				f.scheduleEvent(time.Duration(number)*10*time.Second, nil, func() { injectFault(f, b) })
+			}
+			expectFewTerms(f, 2*time.Minute, 8)
+		}))
+	}
+	runFleetScenarios(t, scenarios...)
+}
+
+func TestColdReplacementGetsClientsOnlyOnceItIsWarm(t *testing.T) {
+	runFleetScenarios(t, withFleet("wipe", 5, func(f *fleet, _, b, _ *host) {
+		b.killProcess()
+		b.wipeDisk()
+		b.startProcess()
+		f.machines[b].getConditions = func() placement.Conditions { return placement.Conditions{IsCold: true} }
+		f.waitUntilReady(b)
+		f.expectWithin(time.Second, "no clients on the cold voter", func() bool { return getClientShare(b) == 0 })
+		f.runFor(5 * time.Second)
+		f.machines[b].getConditions = nil
+		f.expectWithin(time.Second, "clients on the warm voter", func() bool { return getClientShare(b) > 0 })
+	}))
+}
+
 // computeQuorumRoundTrip is the truth that the policy estimates.
 func (f *fleet) computeQuorumRoundTrip(leader *host) time.Duration {
 	roundTrips := []time.Duration{0}

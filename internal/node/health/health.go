@@ -40,8 +40,8 @@ type Config struct {
 	IsEnabled func() bool
 	// IsWaitingForDisk reports whether the writer of the page store waits now.
 	IsWaitingForDisk func() bool
-	// CanLead and HasRunningJob supply the fields of placement.Conditions.
-	CanLead, HasRunningJob func() bool
+	// CanLead, HasRunningJob and IsCold supply the fields of placement.Conditions.
+	CanLead, HasRunningJob, IsCold func() bool
 }
 
 // Service is the health monitor of one node. Its exported methods are safe for concurrent use.
@@ -110,6 +110,7 @@ func (s *Service) endInterval() placement.Conditions {
 		ClientReadP99: findP99(reads.Subtract(s.clientReads[slot])), ClientWriteP99: findP99(writes.Subtract(s.clientWrites[slot])),
 		UtilizationPercent: uint64(100 * s.processorTimes.ComputeMean() / s.elapsedTime.ComputeMean()), ProcessorCount: uint64(processorCount),
 		CannotLead: !s.config.CanLead(), IsInPreferredZone: s.config.IsInPreferredZone, HasRunningJob: s.config.HasRunningJob(),
+		IsCold: s.config.IsCold(),
 	}
 	s.losses, conditions.LossRates = s.losses.measureRates(s.config.Replicator.GetAssessment().Members, s.config.Transport.CountSegments)
 	s.clientReads[slot], s.clientWrites[slot] = reads, writes

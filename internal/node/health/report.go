@@ -24,7 +24,9 @@ func (s *Service) logVerdicts(assessment *placement.Assessment) {
 		s.config.Logger.Warn("transferring the leadership", "target", handover.Target, "reason", explainHandover(handover.Cause),
 			"delay", handover.Delay, "target_delay", handover.TargetDelay)
 	}
-	if current.isShedding && !s.logged.isShedding {
+	if hasBegun := current.isShedding && !s.logged.isShedding; hasBegun && assessment.Self.IsCold {
+		s.config.Logger.Info("leaving clients to other nodes until the cache is warm")
+	} else if hasBegun {
 		s.config.Logger.Warn("asking clients to use other nodes", "cause", assessment.Self.SlowCause, "delay", assessment.Self.Delay)
 	} else if s.logged.isShedding && !current.isShedding {
 		s.config.Logger.Info("accepting clients again")

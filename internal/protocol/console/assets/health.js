@@ -29,7 +29,7 @@ export function assessHealth(status) {
   if (!status.ready) problems.push(`This node is not a ready voter. ${status.reason}`);
   if (problems.length === 0 && countReachableVoters(status) < status.target_voters) problems.push("The cluster has too few voters.");
   problems.push(...status.members.filter(hasFullDisk).map((member) => `The disk of ${member.node_id} is full.`));
-  problems.push(...(status.health ?? []).filter((health) => health.client_share === 0)
+  problems.push(...(status.health ?? []).filter((health) => health.client_share === 0 && health.slow_cause !== "cold cache")
     .map((health) => `${health.node_id} is slow, and asks its clients to use other nodes.`));
   if (status.archive?.error) problems.push(`Archiving fails: ${status.archive.error}`);
   if (!canGrow(status)) return { label: "Disk full", color: "red", message: `Writes that enlarge the database are refused. ${problems.join(" ")}` };
