@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -50,6 +51,16 @@ func truncateTables(c *change, statement *ast.TruncateStmt) string {
 	return "TRUNCATE TABLE"
 }
 
+// MinAnalyzedRowCount is the least size that the statistics give a table. SQLite would join a smaller one by nested scans,
+// and it can grow before it is analyzed again.
+const MinAnalyzedRowCount = 1000
+
+// FormatRowCountUpdate returns the statement that applies MinAnalyzedRowCount after ANALYZE of the named SQLite table.
+func FormatRowCountUpdate(table string) string {
+	return fmt.Sprintf("UPDATE sqlite_stat1 SET stat = %[1]d || substr(stat, instr(stat || ' ', ' ')) WHERE tbl = '%[2]s' AND CAST(stat AS INTEGER) < %[1]d",
+		MinAnalyzedRowCount, table)
+}
+
 // analyzeTables implements ANALYZE and VACUUM. Deleted rows leave nothing for VACUUM to do.
 func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 	analyzes := !statement.IsVacuumcmd
@@ -73,6 +84,7 @@ func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 	for _, table := range tables {
 		if analyzes && table.Kind == catalog.KindTable && !table.IsSystem() {
 			checkError(c.Storage.ExecuteDefinition("ANALYZE " + table.GetSource()))
+			checkResult(c.Storage.QueryRow(FormatRowCountUpdate(table.GetSource())))
 		}
 	}
 	return map[bool]string{false: "ANALYZE", true: "VACUUM"}[statement.IsVacuumcmd]

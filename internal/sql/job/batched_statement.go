@@ -9,6 +9,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 
@@ -26,6 +27,9 @@ func newBatchingError(format string, arguments ...any) *query.Error {
 }
 
 func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
+	if len(request.Statements) > 0 && request.Statements[0].IsPostgres() {
+		return nil, query.NewSQLError(sqlstate.FeatureNotSupported, "batched statements are not supported in a PostgreSQL database")
+	}
 	if len(request.Statements) != 1 || len(syntax.Split(request.Statements[0].SQL)) != 1 {
 		return nil, newBatchingError("the request must have exactly one statement")
 	}

@@ -31,8 +31,8 @@ const (
 type Manager struct {
 	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
 	OnPhase func(api.Job)
-	// FirstSuspensionDuration replaces its default if it is positive. Only tests set it.
-	FirstSuspensionDuration time.Duration
+	// FirstSuspensionDuration and StatisticsInterval replace their defaults if they are positive. Only tests set them.
+	FirstSuspensionDuration, StatisticsInterval time.Duration
 
 	database                 *database.Database
 	writer                   *writer.Writer
@@ -40,6 +40,7 @@ type Manager struct {
 	runningSlots             chan struct{}
 	vacuumSlot               chan struct{}
 	startedCount, endedCount atomic.Uint64
+	statisticsKeepers        sync.WaitGroup
 
 	mutex     sync.Mutex
 	jobs      []*job // In the order of their start.
@@ -84,6 +85,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 		m.resumeCleanup(e, mergingKey, func(j *job) error { return j.drainStaging(e.Staging) })
 	}
 	m.epoch.Store(e)
+	m.startStatisticsKeeper(e)
 }
 
 func (m *Manager) getEpoch() (*epoch, error) {
@@ -268,6 +270,7 @@ func (m *Manager) CancelJob(ctx context.Context, id string) error {
 
 // Close waits until the jobs have released their versions. The writer must have stopped.
 func (m *Manager) Close() {
+	m.statisticsKeepers.Wait()
 	for {
 		remaining := m.findJobs(func(*job) bool { return true })
 		if len(remaining) == 0 {

@@ -8,7 +8,7 @@ import (
 
 	"quorate/api"
 	"quorate/internal/query"
-	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/session"
 )
 
 const (
@@ -45,7 +45,7 @@ func newStatus(kind api.JobKind, request *query.Request) api.Job {
 		if index > 0 {
 			sql = append(sql, "; "...)
 		}
-		sql = append(sql, syntax.AppendNormalized(nil, request.Statements[index].SQL)...)
+		sql = append(sql, session.NormalizeStatement(&request.Statements[index])...)
 	}
 	return api.Job{
 		ID: api.GetJobID(cmp.Or(request.IdempotencyKey, rand.Text())), Kind: kind, Phase: "queued", StartedAt: time.Now(),

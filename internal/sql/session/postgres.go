@@ -7,10 +7,12 @@ import (
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/engine"
+	"quorate/internal/postgres/scan"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/sequence"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
 )
 
 var errReservedObject = query.NewError(query.ClassInvalid,
@@ -144,6 +146,14 @@ func (s *Session) DescribeStatement(statement *query.Statement) (_ *query.Descri
 	s.host.setEnvironment(nil)
 	inputs := s.getPostgresInputs()
 	return s.getExecutor().Describe(statement, &inputs)
+}
+
+// NormalizeStatement returns the text of statement without its literals, by the rules of its dialect.
+func NormalizeStatement(statement *query.Statement) []byte {
+	if statement.IsPostgres() {
+		return scan.AppendNormalized(nil, statement.SQL)
+	}
+	return syntax.AppendNormalized(nil, statement.SQL)
 }
 
 // ListPostgresDefinitions implements engine.Executor.ListDefinitions.

@@ -14,6 +14,9 @@ const formIndexStatementPrefix = "CREATE INDEX IF NOT EXISTS `" + types.FormInde
 // form index, or by the sequence table that the first retirement of a key creates.
 func (c *Command) keepsDefinitions() bool {
 	for index := range c.Request.Statements {
+		if c.Request.Statements[index].IsPostgres() { // No translation names the tables that it can change.
+			continue
+		}
 		for part := range syntax.SQLite.SummarizeAll(c.Request.Statements[index].SQL) {
 			if !part.Keyword.IsAny("SELECT", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "SAVEPOINT", "RELEASE", "ROLLBACK") &&
 				!strings.HasPrefix(part.Text, formIndexStatementPrefix) {

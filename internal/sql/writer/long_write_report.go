@@ -1,6 +1,6 @@
 package writer
 
-import "quorate/internal/sql/syntax"
+import "quorate/internal/sql/session"
 
 // GetLongWrite returns the normalized first statement of the running write if that is long, and otherwise "".
 func (w *Writer) GetLongWrite() string {
@@ -14,7 +14,7 @@ func (e *executor) publishLongWrite() {
 	running := &e.running
 	if running.pollCount > maxShortPollCount && running.write != nil && e.longWrite.Load() == nil {
 		if statements := running.write.command.Request.Statements; len(statements) > 0 {
-			e.longWrite.Store(new(string(syntax.AppendNormalized(nil, statements[0].SQL))))
+			e.longWrite.Store(new(string(session.NormalizeStatement(&statements[0]))))
 		}
 	}
 }

@@ -1,0 +1,45 @@
+package sqltest
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/harness/require"
+	"quorate/internal/query"
+	"quorate/internal/service"
+)
+
+func TestStatisticsOfPostgresTablesFollowTheirSize(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE plain (a); INSERT INTO plain VALUES (1)")
+	node.Jobs.StatisticsInterval = time.Millisecond
+	node.restartWriter()
+	waitForStatistics := func(columns, expected string) {
+		t.Helper()
+		require.WaitUntil(t, time.Minute, columns+" is "+expected, func() bool { return node.querySQL("SELECT "+columns+" FROM sqlite_stat1") == expected })
+		version := node.Database.Catalog().SchemaVersion()
+		time.Sleep(30 * node.Jobs.StatisticsInterval)
+		requireEqual(t, node.Database.Catalog().SchemaVersion(), version) // The table is not analyzed again.
+	}
+	description, err := node.Describe(t.Context(), &query.Statement{SQL: "SELECT 1"})
+	require.NoError(t, err)
+	open := node.beginWithOptions(service.TransactionOptions{SchemaVersion: description.SchemaVersion})
+	open.runSQL("INSERT INTO plain VALUES (2)")
+
+	d := node.CreateDatabase("shop", "CREATE TABLE parcel (id int, zone int)", "CREATE TABLE unused (id int)", "INSERT INTO parcel VALUES (1, 1)")
+	waitForStatistics("stat", "1000") // It is the minimum, and only parcel has statistics.
+	require.NoError(t, open.commitToNode())
+	d.MustRun("INSERT INTO parcel SELECT n, n % 10 FROM generate_series(2, 8000) n")
+	waitForStatistics("CAST(stat AS INTEGER) BETWEEN 6000 AND 10000", "1")
+	d.MustRun("CREATE INDEX ON parcel (zone)")
+	waitForStatistics("count(idx)", "1")
+	d.MustRun("DELETE FROM parcel")
+	waitForStatistics("count(*)", "0")
+}
+
+func TestPostgresStatementCannotBeBatched(t *testing.T) {
+	node := newTestNode(t, "CREATE TABLE orders (id INTEGER PRIMARY KEY); INSERT INTO orders VALUES (1)")
+	d := node.CreateDatabase("shop", createOrderSQL)
+	result := node.executeRequest(&query.Request{Statements: []query.Statement{*d.NewStatement("DELETE FROM orders")}, Batched: true})
+	requireEqual(t, result, "refused: batched statements are not supported in a PostgreSQL database")
+	requireEqual(t, node.querySQL("SELECT id FROM orders"), "1")
+}
