@@ -37,14 +37,17 @@ type trackedTable struct {
 	analyzedRowCount int
 	// hasNewIndex says that an index, which is not partial, has no statistics.
 	hasNewIndex bool
+	// hasCompositeIndex says that such an index has several columns. Without statistics, SQLite assumes that its first
+	// column selects ten rows, which can make a join quadratic. Statistics for other tables have made reports slower.
+	hasCompositeIndex bool
 }
 
 func (t *trackedTable) isStale(rowCount int) bool {
-	if t.analyzedRowCount == 0 || t.hasNewIndex {
-		return rowCount > 0 || t.analyzedRowCount > 0
+	if t.analyzedRowCount == 0 {
+		return rowCount > 0 && t.hasCompositeIndex
 	}
 	rowCount = max(rowCount, ddl.MinAnalyzedRowCount)
-	return rowCount > staleFactor*t.analyzedRowCount || t.analyzedRowCount > staleFactor*rowCount
+	return t.hasNewIndex || rowCount > staleFactor*t.analyzedRowCount || t.analyzedRowCount > staleFactor*rowCount
 }
 
 // statisticsKeeper is the state of one epoch. Only its goroutine uses it.
@@ -73,8 +76,8 @@ func (m *Manager) startStatisticsKeeper(e *epoch) {
 }
 
 const (
-	listTrackedTablesSQL = "SELECT tbl_name, type = 'index', rootpage - 1, name FROM sqlite_schema WHERE tbl_name GLOB '" + catalog.StoragePrefix + "[0-9]*' " +
-		"AND (type = 'table' OR sql NOT LIKE '% WHERE %') ORDER BY type DESC"
+	listTrackedTablesSQL = "SELECT tbl_name, type = 'index', rootpage - 1, name, (SELECT count(*) > 1 FROM pragma_index_info(s.name)) " +
+		"FROM sqlite_schema s WHERE tbl_name GLOB '" + catalog.StoragePrefix + "[0-9]*' AND (type = 'table' OR sql NOT LIKE '% WHERE %') ORDER BY type DESC"
 	listRowCountsSQL = "SELECT tbl, coalesce(idx, ''), CAST(stat AS INTEGER) FROM sqlite_stat1"
 )
 
@@ -95,7 +98,8 @@ func (k *statisticsKeeper) listTables(connection *session.Session) (tables []tra
 			indexByName[name] = len(tables)
 			tables = append(tables, trackedTable{name: name, root: uint32(row[2].Integer()), analyzedRowCount: rowCounts[name]})
 		} else if !isAnalyzed[getText(row[3])] {
-			tables[indexByName[name]].hasNewIndex = true
+			table := &tables[indexByName[name]]
+			table.hasNewIndex, table.hasCompositeIndex = true, table.hasCompositeIndex || row[4].Integer() != 0
 		}
 		return nil
 	})
@@ -143,7 +147,7 @@ func (k *statisticsKeeper) estimateTables(source *database.Database, version *pa
 			continue
 		}
 		attempted := trackedTable{analyzedRowCount: k.attemptedRowCounts[table.name]}
-		if table.analyzedRowCount == 0 || table.hasNewIndex || attempted.isStale(size.RowCount) {
+		if table.analyzedRowCount == 0 || table.hasNewIndex || attempted.analyzedRowCount == 0 || attempted.isStale(size.RowCount) {
 			rowCounts[table.name] = size.RowCount
 		}
 	}

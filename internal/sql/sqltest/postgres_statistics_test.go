@@ -25,15 +25,18 @@ func TestStatisticsOfPostgresTablesFollowTheirSize(t *testing.T) {
 	open := node.beginWithOptions(service.TransactionOptions{SchemaVersion: description.SchemaVersion})
 	open.runSQL("INSERT INTO plain VALUES (2)")
 
-	d := node.CreateDatabase("shop", "CREATE TABLE parcel (id int, zone int)", "CREATE TABLE unused (id int)", "INSERT INTO parcel VALUES (1, 1)")
-	waitForStatistics("stat", "1000") // It is the minimum, and only parcel has statistics.
+	d := node.CreateDatabase("shop", "CREATE TABLE parcel (id int, zone int, UNIQUE (zone, id))", "CREATE TABLE simple AS SELECT 1 AS id", "INSERT INTO parcel VALUES (1, 1)")
+	waitForStatistics("stat", "1000 1 1") // It is the minimum, and only parcel has statistics.
 	require.NoError(t, open.commitToNode())
 	d.MustRun("INSERT INTO parcel SELECT n, n % 10 FROM generate_series(2, 8000) n")
 	waitForStatistics("CAST(stat AS INTEGER) BETWEEN 6000 AND 10000", "1")
 	d.MustRun("CREATE INDEX ON parcel (zone)")
-	waitForStatistics("count(idx)", "1")
+	waitForStatistics("count(idx)", "2")
 	d.MustRun("DELETE FROM parcel")
 	waitForStatistics("count(*)", "0")
+	d.MustRun("ANALYZE simple")
+	d.MustRun("INSERT INTO simple SELECT generate_series(2, 8000)")
+	waitForStatistics("CAST(stat AS INTEGER) BETWEEN 6000 AND 10000", "1")
 }
 
 func TestPostgresStatementCannotBeBatched(t *testing.T) {
