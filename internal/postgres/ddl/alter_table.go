@@ -180,7 +180,7 @@ func alterColumn(c *change, table *catalog.Relation, column *catalog.Column, act
 		options := collectOptions(action.Def.GetList().GetItems())
 		if generated := options["generated"]; generated != nil {
 			c.editColumn(oid, number, func(column *catalog.Column) {
-				column.Identity = catalog.Identity(rune(generated.Arg.GetInteger().GetIval()))
+				column.Identity = catalog.Identity(generated.Arg.GetInteger().GetIval())
 			})
 		}
 		changeSequence(c, column.IdentitySequence, options, column.Type)

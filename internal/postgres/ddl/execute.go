@@ -164,7 +164,7 @@ func checkResult[T any](result T, err error) T {
 }
 
 func fail(code sqlstate.Code, format string, arguments ...any) {
-	checkError(query.NewSQLError(code, format, arguments...))
+	panic(failure{query.NewSQLError(code, format, arguments...)})
 }
 
 func refuse(feature string) { fail(sqlstate.FeatureNotSupported, "%s is not supported", feature) }
