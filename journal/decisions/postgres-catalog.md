@@ -51,6 +51,6 @@ the searches by rowid, so that must not be an ordinal.
 2. The main job has not run in a PostgreSQL database.
 3. `NOT VALID` and `VALIDATE CONSTRAINT` are accepted, but a validation or a rewrite of a large table is a long write.
 4. Two transactions that define objects in one database conflict if their results show OIDs. `LOCK TABLE` has only `ACCESS SHARE`.
-5. Domains, composite types, `EXPLAIN`, temporary tables, `GRANT`, `LISTEN`, deferrable unique keys, `NULLS NOT DISTINCT`, `SET DEFAULT`, the size functions,
+5. Domains, composite types, `EXPLAIN`, temporary tables, `GRANT`, `LISTEN`, temporary duplicates in deferrable unique keys, the size functions,
    `CREATE EXTENSION` for `pgcrypto` and `uuid-ossp`, `CREATE DATABASE ... TEMPLATE`, the schema `sqlite`, and `quorate migrate`.
 6. `pg_type` lacks the row types of the catalog's own relations and the domains of `information_schema`. `pg_proc` lacks the functions with `internal` arguments.

@@ -85,6 +85,8 @@ type Index struct {
 	Predicate       *Expression `json:"predicate,omitempty"`
 	IsUnique        bool        `json:"is_unique,omitempty"`
 	IsPrimary       bool        `json:"is_primary,omitempty"`
+	// HasEqualNulls is NULLS NOT DISTINCT.
+	HasEqualNulls bool `json:"has_equal_nulls,omitempty"`
 }
 
 // IndexKey is one key of an index.

@@ -92,8 +92,6 @@ func addCheck(c *change, table *catalog.Relation, clause clause) {
 }
 
 func addKey(c *change, table *catalog.Relation, clause clause) {
-	refuseIf(clause.Deferrable, "a deferrable primary key or unique constraint")
-	refuseIf(clause.NullsNotDistinct, "NULLS NOT DISTINCT")
 	refuseIf(clause.WithoutOverlaps, "WITHOUT OVERLAPS")
 	checkTablespace(clause.Indexspace)
 	isPrimary := clause.Contype == ast.ConstrType_CONSTR_PRIMARY
@@ -102,11 +100,12 @@ func addKey(c *change, table *catalog.Relation, clause clause) {
 	}
 	if clause.Indexname != "" {
 		adoptIndex(c, table, clause, isPrimary)
+		setDeferrability(c, table.OID, clause)
 		return
 	}
 	const missingFormat = `column "%s" named in key does not exist`
 	columns := listClauseColumns(table, clause, clause.Keys, missingFormat)
-	definition := &catalog.Index{Table: table.OID, Method: "btree", IsUnique: true, IsPrimary: isPrimary}
+	definition := &catalog.Index{Table: table.OID, Method: "btree", IsUnique: true, IsPrimary: isPrimary, HasEqualNulls: clause.NullsNotDistinct}
 	clause.column = 0
 	definition.IncludedColumns = listClauseColumns(table, clause, clause.Including, missingFormat)
 	for index, number := range columns {
@@ -117,12 +116,24 @@ func addKey(c *change, table *catalog.Relation, clause clause) {
 		definition.Keys = append(definition.Keys, catalog.IndexKey{Column: number, Name: column.Name, Type: column.Type})
 	}
 	for _, existing := range table.Constraints { // PostgreSQL merges the equal keys of one CREATE TABLE.
-		if existing.IsKey() && c.before.FindRelationByOID(table.OID) == nil && clause.Conname == "" && slices.Equal(existing.Columns, columns) &&
+		if existing.IsKey() && c.before.FindRelationByOID(table.OID) == nil && clause.Conname == "" && !clause.Deferrable && !clause.NullsNotDistinct && slices.Equal(existing.Columns, columns) &&
 			slices.Equal(c.getRelation(existing.Index).Index.IncludedColumns, definition.IncludedColumns) {
 			return
 		}
 	}
 	addKeyIndex(c, clause.Conname, definition, applyStorageOptions(nil, clause.Options, false))
+	setDeferrability(c, table.OID, clause)
+}
+
+// setDeferrability applies to the last constraint of a table. SQLite still checks a key for each row, and package engine
+// refuses a duplicate that PostgreSQL might have tolerated.
+func setDeferrability(c *change, oid catalog.OID, clause clause) {
+	if clause.Deferrable {
+		c.editRelation(oid, func(table *catalog.Relation) {
+			constraint := &table.Constraints[len(table.Constraints)-1]
+			constraint.IsDeferrable, constraint.IsInitiallyDeferred = true, clause.Initdeferred
+		})
+	}
 }
 
 func isInteger(oid catalog.OID) bool {
@@ -198,6 +209,10 @@ func addForeignKey(c *change, table *catalog.Relation, clause clause) {
 	clause.column = 0
 	key.Columns = listClauseColumns(parent, clause, clause.PkAttrs, missingFormat)
 	constraint.Index = findReferencedIndex(c, parent, key)
+	refuseIf(c.getRelation(constraint.Index).Index.HasEqualNulls, "a foreign key to a key with NULLS NOT DISTINCT")
+	if referenced := parent.FindIndexConstraint(constraint.Index); referenced != nil && referenced.IsDeferrable {
+		fail(sqlstate.ObjectNotInPrerequisiteState, `cannot use a deferrable unique constraint for referenced table "%s"`, parent.Name)
+	}
 	if len(key.Columns) != len(constraint.Columns) {
 		fail(sqlstate.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
 	}
@@ -205,7 +220,14 @@ func addForeignKey(c *change, table *catalog.Relation, clause clause) {
 		constraint.Name = c.chooseConstraintName(table, constraint.Columns, "fkey")
 	}
 	checkForeignKeyColumns(c, table, &constraint)
-	storeConstraint(c, table.OID, constraint)
+	if storeConstraint(c, table.OID, constraint); setsDefault(key) {
+		// The action needs SQLite's DEFAULT, which is also the value of the column in rows that are older than it.
+		rewriteTable(c, table.OID)
+	}
+}
+
+func setsDefault(key *catalog.ForeignKey) bool {
+	return key != nil && (key.OnUpdate == catalog.ActionSetDefault || key.OnDelete == catalog.ActionSetDefault)
 }
 
 // findReferencedIndex sets the columns of key to those of the primary key if it has none.
@@ -248,8 +270,7 @@ func checkForeignKeyColumns(c *change, table *catalog.Relation, constraint *cata
 				`Key columns "%s" of the referencing table and "%s" of the referenced table are of incompatible types: %s and %s.`, column.Name, referenced.Name, own, other))
 		}
 		for _, action := range []catalog.Action{key.OnUpdate, key.OnDelete} {
-			refuseIf(action == catalog.ActionSetDefault, "SET DEFAULT as the action of a foreign key")
-			if column.Generated != nil && (action == catalog.ActionSetNull || key.OnUpdate == catalog.ActionCascade) {
+			if column.Generated != nil && (action == catalog.ActionSetNull || action == catalog.ActionSetDefault || key.OnUpdate == catalog.ActionCascade) {
 				fail(sqlstate.SyntaxError, "invalid action for foreign key constraint containing generated column")
 			}
 		}

@@ -83,6 +83,12 @@ func (w definitionWriter) formatColumn(table *catalog.Relation, column *catalog.
 	if column.Generated != nil {
 		return sql + " AS (" + lowerExpression(w.loadExpression(table, column.Generated, ir.Typed{Type: dataType, Modifier: column.Modifier})) + ") STORED"
 	}
+	if slices.ContainsFunc(table.Constraints, func(key catalog.Constraint) bool {
+		return setsDefault(key.ForeignKey) && slices.Contains(key.Columns, column.Number)
+	}) {
+		context := analyze.Context{Scope: catalog.Scope{Database: w.database}, Types: w.values}
+		return sql + " DEFAULT (" + lowerExpression(checkResult(analyze.AnalyzeColumnDefault(context, column))) + ")"
+	}
 	if column.MissingValue != "" {
 		sql += " DEFAULT (" + column.MissingValue + ")"
 	}
@@ -156,6 +162,9 @@ func (w definitionWriter) formatIndex(index *catalog.Relation) string {
 	definition := index.Index
 	table, keys := w.database.FindRelationByOID(definition.Table), w.formatKeys(definition)
 	for position, key := range definition.Keys {
+		if definition.HasEqualNulls && definition.IsUnique { // No query can search such an index.
+			keys[position] = fmt.Sprintf("%[1]s IS NULL, coalesce(%[1]s, 0) COLLATE %s", keys[position], w.database.GetType(key.Type).Collation)
+		}
 		if key.IsDescending {
 			keys[position] += " DESC"
 		}

@@ -24,7 +24,6 @@ func createIndex(c *change, statement *ast.IndexStmt) string {
 	if table.Kind != catalog.KindTable {
 		fail(sqlstate.WrongObjectType, `cannot create index on relation "%s"`, table.Name)
 	}
-	refuseIf(statement.NullsNotDistinct, "NULLS NOT DISTINCT")
 	checkTablespace(statement.TableSpace)
 	method := statement.AccessMethod
 	if _, isKnown := catalog.AccessMethodOIDs[method]; !isKnown || method == "heap" {
@@ -33,7 +32,7 @@ func createIndex(c *change, statement *ast.IndexStmt) string {
 	if statement.Unique && method != "btree" {
 		fail(sqlstate.FeatureNotSupported, `access method "%s" does not support unique indexes`, method)
 	}
-	definition := &catalog.Index{Table: table.OID, Method: method, IsUnique: statement.Unique}
+	definition := &catalog.Index{Table: table.OID, Method: method, IsUnique: statement.Unique, HasEqualNulls: statement.NullsNotDistinct}
 	for _, node := range statement.IndexParams {
 		definition.Keys = append(definition.Keys, newIndexKey(c, table, node.GetIndexElem()))
 	}

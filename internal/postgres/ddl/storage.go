@@ -97,7 +97,9 @@ func (s storageChange) checkPendingViolations() {
 		return
 	}
 	for _, table := range s.relations[catalog.KindTable] {
-		isDeferred := func(constraint catalog.Constraint) bool { return constraint.IsInitiallyDeferred }
+		isDeferred := func(constraint catalog.Constraint) bool {
+			return constraint.IsInitiallyDeferred && constraint.ForeignKey != nil
+		}
 		if slices.ContainsFunc(table.before.Constraints, isDeferred) ||
 			slices.ContainsFunc(s.before.ListReferencingKeys(table.before.OID), func(key catalog.TableConstraint) bool { return key.IsInitiallyDeferred }) {
 			fail(sqlstate.ObjectInUse, `cannot alter table "%s" because it has pending trigger events`, table.before.Name)

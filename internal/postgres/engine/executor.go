@@ -62,7 +62,7 @@ type nameContext struct {
 type transactionState struct {
 	// firstPrivateStorage is the first storage that the transaction has assigned, or 0.
 	firstPrivateStorage catalog.OID
-	// immediateKeys holds the deferred foreign keys that SET CONSTRAINTS has made immediate.
+	// immediateKeys has the constraints that SET CONSTRAINTS has named, and whether it made them immediate.
 	immediateKeys map[catalog.OID]bool
 }
 

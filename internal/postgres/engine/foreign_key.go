@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -265,7 +266,7 @@ func (e *Executor) checkImmediateKeys() error {
 		return nil
 	}
 	for _, key := range e.listDeferrableKeys() {
-		if immediateKeys[key.OID] {
+		if immediateKeys[key.OID] && key.ForeignKey != nil && !key.Table.SkipsForeignKeys {
 			if err := e.getViolations().ValidateForeignKey(e.QueryRow, key); err != nil {
 				return err
 			}
@@ -276,7 +277,11 @@ func (e *Executor) checkImmediateKeys() error {
 
 func (e *Executor) listDeferrableKeys() (keys []catalog.TableConstraint) {
 	for _, table := range catalog.ListObjects[*catalog.Relation](e.names.scope.Database) {
-		keys = append(keys, slices.DeleteFunc(listOwnKeys(table), func(key catalog.TableConstraint) bool { return !key.IsDeferrable })...)
+		for index := range table.Constraints {
+			if constraint := &table.Constraints[index]; constraint.IsDeferrable {
+				keys = append(keys, catalog.TableConstraint{Table: table, Constraint: constraint})
+			}
+		}
 	}
 	return keys
 }
@@ -315,7 +320,7 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	for _, key := range keys {
 		if statement.Deferred && !key.IsDeferrable {
 			return query.NewSQLError(sqlstate.WrongObjectType, `constraint "%s" is not deferrable`, key.Name)
-		} else if statement.Deferred && !key.IsInitiallyDeferred {
+		} else if statement.Deferred && !key.IsInitiallyDeferred && key.ForeignKey != nil {
 			return query.NewSQLError(sqlstate.FeatureNotSupported, `deferring constraint "%s", which is INITIALLY IMMEDIATE, is not supported`, key.Name).
 				WithHint("Declare the constraint INITIALLY DEFERRED.")
 		}
@@ -328,13 +333,9 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	}
 	previous := e.transaction.immediateKeys
 	e.transaction.immediateKeys = map[catalog.OID]bool{}
-	for oid := range previous {
-		e.transaction.immediateKeys[oid] = true
-	}
+	maps.Copy(e.transaction.immediateKeys, previous)
 	for _, key := range keys {
-		if e.transaction.immediateKeys[key.OID] = true; statement.Deferred {
-			delete(e.transaction.immediateKeys, key.OID)
-		}
+		e.transaction.immediateKeys[key.OID] = !statement.Deferred
 	}
 	err := e.checkImmediateKeys()
 	if err != nil {

@@ -104,10 +104,26 @@ func (e *Executor) explainViolation(failure *query.Error) *query.Error {
 		}
 	case failure.SQLiteCode == codePrimaryKey || failure.SQLiteCode == codeUnique:
 		if indexes := e.listViolatedIndexes(table, subject); len(indexes) > 0 {
-			return violations.NewUniqueError(e.QueryRow, indexes, row)
+			return e.refuseDeferredDuplicate(table, violations.NewUniqueError(e.QueryRow, indexes, row))
 		}
 	}
 	return nil
+}
+
+// refuseDeferredDuplicate replaces violation if PostgreSQL would check its constraint later, when the duplicate may be gone.
+func (e *Executor) refuseDeferredDuplicate(table *catalog.Relation, violation *query.Error) *query.Error {
+	constraint := table.FindConstraint(violation.ConstraintName)
+	if constraint == nil || !constraint.IsDeferrable {
+		return violation
+	}
+	isImmediate, isSet := e.transaction.immediateKeys[constraint.OID]
+	isInTransaction := e.statement.TransactionTime != 0
+	if e.statement.Analysis.InsertsRows && (!isInTransaction || isImmediate || !isSet && !constraint.IsInitiallyDeferred) {
+		return violation
+	}
+	refusal := query.NewSQLError(sqlstate.FeatureNotSupported, `a duplicate key in the deferrable constraint "%s" is not supported, even temporarily`, constraint.Name)
+	refusal.Details = violation.Details
+	return refusal
 }
 
 // parseColumnNumbers takes a list of SQLite's names of the form table.column.

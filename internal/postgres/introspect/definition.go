@@ -115,6 +115,7 @@ func (p *printer) formatIndex(index *catalog.Relation) string {
 	if len(definition.IncludedColumns) > 0 {
 		sql += " INCLUDE " + formatColumnNames(table, definition.IncludedColumns)
 	}
+	sql += selectValue(definition.HasEqualNulls, " NULLS NOT DISTINCT", "")
 	if sql += formatOptions(index.Options); definition.Predicate != nil {
 		sql += " WHERE " + p.formatText(table, definition.Predicate)
 	}
@@ -160,9 +161,10 @@ func (p *printer) formatConstraint(table *catalog.Relation, constraint *catalog.
 			selectValue(key.OnUpdate == catalog.ActionNone, "", " ON UPDATE "+key.OnUpdate.GetKeywords()) +
 			selectValue(key.OnDelete == catalog.ActionNone, "", " ON DELETE "+key.OnDelete.GetKeywords())
 	default:
-		sql = selectValue(constraint.Kind == catalog.ConstraintPrimaryKey, "PRIMARY KEY ", "UNIQUE ") + columns
-		if included := p.scope.FindRelationByOID(constraint.Index).Index.IncludedColumns; len(included) > 0 {
-			sql += " INCLUDE " + formatColumnNames(table, included)
+		index := p.scope.FindRelationByOID(constraint.Index).Index
+		sql = selectValue(index.IsPrimary, "PRIMARY KEY ", "UNIQUE ") + selectValue(index.HasEqualNulls, "NULLS NOT DISTINCT ", "") + columns
+		if len(index.IncludedColumns) > 0 {
+			sql += " INCLUDE " + formatColumnNames(table, index.IncludedColumns)
 		}
 	}
 	return sql + selectValue(constraint.IsDeferrable, " DEFERRABLE", "") + selectValue(constraint.IsInitiallyDeferred, " INITIALLY DEFERRED", "") +

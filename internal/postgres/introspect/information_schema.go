@@ -161,7 +161,10 @@ func addTableConstraints(b *builder) {
 	}
 	for _, c := range b.listConstraints() {
 		b.addConstraintRow(c, "constraint_type", cmp.Or(kinds[c.Kind], "CHECK"), "is_deferrable", c.IsDeferrable, "initially_deferred", c.IsInitiallyDeferred,
-			"enforced", true, "nulls_distinct", selectValue(c.Kind == catalog.ConstraintUnique, "YES", ""))
+			"enforced", true)
+		if c.Kind == catalog.ConstraintUnique {
+			b.setColumns("nulls_distinct", !b.scope.FindRelationByOID(c.Index).Index.HasEqualNulls)
+		}
 		b.setName("table", c.Table, c.Table.Name)
 	}
 }

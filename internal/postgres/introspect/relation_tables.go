@@ -161,8 +161,10 @@ func addIndexes(b *builder) {
 				expressions = append(expressions, key.Expression.SQL)
 			}
 		}
+		constraint := b.scope.FindRelationByOID(definition.Table).FindIndexConstraint(index.OID)
 		b.addRow("indexrelid", index.OID, "indrelid", definition.Table, "indnatts", len(attributes), "indnkeyatts", len(definition.Keys),
-			"indisunique", definition.IsUnique, "indisprimary", definition.IsPrimary, "indimmediate", true, "indisvalid", true, "indisready", true,
+			"indisunique", definition.IsUnique, "indisprimary", definition.IsPrimary, "indimmediate", constraint == nil || !constraint.IsDeferrable,
+			"indnullsnotdistinct", definition.HasEqualNulls, "indisvalid", true, "indisready", true,
 			"indislive", true, "indkey", append(columns, definition.IncludedColumns...), "indcollation", collations, "indclass", classes,
 			"indoption", options, "indexprs", strings.Join(expressions, expressionSeparator))
 		if definition.Predicate != nil {
