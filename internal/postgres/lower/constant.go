@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -17,12 +18,22 @@ import (
 // maxInlineBytes is the size above which a constant is bound, to keep the SQL short.
 const maxInlineBytes = 1024
 
+type literalKey struct {
+	literal   *ir.Literal
+	valueType *types.Type
+	modifier  int32
+}
+
 func renderConstant(r *renderer, constant *ir.Const) string {
 	value := constant.Value
 	// SQLite is certain to read a real exactly only if it has few digits.
 	isInexact := value.Kind() == query.KindReal && (math.Abs(value.Real()) > 1<<30 || value.Real()*1024 != math.Trunc(value.Real()*1024))
 	if !r.isSchema && (isVariable(constant) || isInexact || len(value.Bytes()) > maxInlineBytes) {
-		return r.addBinding(constant, compileBinding(r.planner, constant))
+		var key any = constant
+		if constant.Literal != nil { // An operand such as that of BETWEEN is analyzed twice.
+			key = literalKey{constant.Literal, constant.Type, constant.Modifier}
+		}
+		return r.addBinding(key, compileBinding(r.planner, constant))
 	}
 	return FormatValue(value)
 }

@@ -78,12 +78,22 @@ func formatOutputs(values []string, columns []ir.Column, options queryOptions) s
 	return formatTargets(outputs)
 }
 
+// maxTermCount is the length at which a chain of set operations is nested. SQLite allows 500.
+const maxTermCount = 200
+
+func countTerms(q *ir.Query) (count int) {
+	for count = 1; q.SetOperation != nil; q = q.SetOperation.Left {
+		count++
+	}
+	return count
+}
+
 func renderSetOperation(r *renderer, q *ir.Query, options queryOptions) string {
 	operation := q.SetOperation
 	sideOptions := queryOptions{isTable: options.isTable, isCompared: options.isCompared || !operation.IsAll || operation.Operator != ir.Union}
 	renderSide := func(side *ir.Query, isLeft bool) string {
 		sql := renderQuery(r, side, sideOptions)
-		if side.With != nil || side.SetOperation != nil && !isLeft || side.OrderBy != nil || side.Limit != nil || side.Offset != nil {
+		if side.With != nil || side.SetOperation != nil && (!isLeft || countTerms(side)%maxTermCount == 0) || side.OrderBy != nil || side.Limit != nil || side.Offset != nil {
 			alias := r.newAlias()
 			return "SELECT " + formatOutputs(listColumns(alias, 1, len(q.Columns)), q.Columns, sideOptions) + " FROM (" + sql + ") AS " + alias
 		}

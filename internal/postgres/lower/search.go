@@ -78,7 +78,7 @@ func isIndexKey(source *ir.Source, key ir.Expr, fixed []ir.Expr) bool {
 
 // getInlinedQuery returns the query that SQLite reads in the place of source, or nil.
 func getInlinedQuery(source *ir.Source) *ir.Query {
-	if table := source.CommonTable; table != nil && !table.IsRecursive && !table.IsMaterialized && (table.ReferenceCount == 1 || table.IsNotMaterialized) {
+	if table := source.CommonTable; table != nil && !table.IsRecursive && !table.IsMaterialized && table.ReferenceCount == 1 {
 		return table.Query
 	}
 	return source.Query

@@ -1,0 +1,80 @@
+# Lowering PostgreSQL's queries to SQLite
+
+Status: current
+
+## Problem
+
+The translator of 0.5.0 rewrote text, and guessed types. The compiler must give PostgreSQL's result or 0A000, keep point
+statements as fast as SQLite's own dialect, and have no quadratic plan where PostgreSQL hashes.
+
+## Literals
+
+| Option | Result |
+|---|---|
+| Rewrite literals to `$n` before parsing | Rejected unbuilt: `date '...'`, `ORDER BY 1`, modifiers and `ON CONFLICT ... WHERE` need the grammar to know which to keep |
+| Parse the original, link constants to literals, pin those that shaped the plan | Chosen. The default is safe: a literal that no step binds is pinned |
+
+A point read with its key in the text takes 3.0 µs, against 11.1 µs in the database `quorate`, which compiles each text.
+
+## Joins without indexes
+
+SQLite builds a temporary index on a table only if it expects over 100 lookups, and caps that estimate at 28 inside a
+subquery. That is why `NOT EXISTS` was quadratic. On a subquery in `FROM` it expects to profit from about 4 lookups.
+
+| Option | Result |
+|---|---|
+| Rewrite `EXISTS` to `IN` | Not built: it covers neither scalar subqueries nor extra correlated terms |
+| `MATERIALIZED` common table | Not built: it copies the table even for one outer row |
+| Wrap the source in a subquery with `LIMIT -1 OFFSET 0`, with computed keys as columns | Chosen. It streams for one outer row, and is indexed once for many |
+
+With two tables of 50,000 rows, single runs on 3 cores of a busy machine:
+
+| Query | PostgreSQL 18, ms | Quorate, ms |
+|---|---|---|
+| `NOT EXISTS` on an unindexed column | 20 | 37 |
+| Join on `upper(a.t) = upper(b.t)` | 40 | 131 |
+| `FULL JOIN` | 24 | 127 |
+| Recursion over an unindexed parent | 59 | 127 |
+| `EXCEPT ALL`, the worst ratio | 30 | 408 |
+
+The first version still timed out on 9 of 73 such queries. The causes, each now in `lower/testdata/linear.sql`:
+
+- SQLite flattened a subquery, so its column became an expression again.
+- A correlated source had an index for its other join, and was left alone.
+- Table-valued functions claimed 10 rows. They now claim 1,000, as in PostgreSQL.
+- `(a AND b) OR (a AND c)` hid the join term.
+- A right side of several tables is computed whole. If an index finds its rows, it is now a lateral subquery: 69 ms became an index search.
+
+## Wrong guesses
+
+- **`COLLATE` on every comparison is not free.** SQLite then uses no index for an `OR` or a row comparison. Only counting instructions
+  showed it; every result was right. It is now omitted where a stored column decides the collation.
+- SQLite names the columns of a correlated `VALUES` list after its expressions, drops `DISTINCT` under `EXISTS` despite an `OFFSET`,
+  and does not group a query whose only aggregate is in a window or after `false AND`.
+- Following `NOT MATERIALIZED` tables to their indexes was exponential, and could not be canceled. Only tables with one reference are followed.
+- 22 nested row `NOT IN`s take PostgreSQL's planner over 30 GB, without an interrupt check. Give extreme inputs a server of their own.
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| Generated relational statements, 80 seeds of 200 | 40,957 statements with those that reset the tables, no difference. Earlier runs found two errors in the generated SQL, and no wrong row |
+| 28 of PostgreSQL's regression files for queries and writes | Three valid statements had wrong rows (a conjunction or two equal targets as keys of grouping sets; `DISTINCT ON` before a set-returning function). All are fixed or refused. The other differences were ties, printed definitions, error codes, and statements that only PostgreSQL refuses |
+
+`Session.Run` with parameters, in µs, one run of `BenchmarkPointStatements` before the bindings lost their allocations:
+
+| | Read | List of 4 | Update | Insert | First run of a text |
+|---|---|---|---|---|---|
+| PostgreSQL database | 2.5 | 6.0 | 3.0 | 2.6 | 56 to 210 |
+| `quorate` | 1.7 | 4.7 | 1.8 | 1.7 | 9 to 31 |
+
+The PostgreSQL side includes parsing the parameter from text, which the other does in the protocol. Of a first run, the parser,
+the analyzer and the lowering take 16%, 11% and 11%, SQLite's compiler 16%, and the collector 18%.
+
+## Remaining
+
+- The choice of a temporary index rests on SQLite's estimates. Statistics from a nearly empty table can still make a join quadratic.
+- The rows between steps are one value of at most 64 MiB. A temporary table would lift that.
+- `ON CONFLICT DO UPDATE ... WHERE false` on a row that the statement inserted succeeds, where PostgreSQL reports 21000.
+- A partial index does not serve a parameter. PostgreSQL plans again with the values.
+- `docs/postgres-queries.md` lists the refusals.
