@@ -36,8 +36,7 @@ func (t *table) addArraySubscripts() {
 	GetElement.Scalar = func(_ *Call, a []Value) (element Value, _ error) {
 		array := types.DecodeArray(a[0])
 		if index := locateElement(&array, a[1:]); index >= 0 {
-			_, rest := cutElements(array.Elements, index)
-			element, _ = types.CutPacked(rest)
+			element = array.FindElement(index)
 		}
 		return element, nil
 	}

@@ -207,9 +207,6 @@ func newRefusal(format string, arguments ...any) error {
 	return query.NewSQLError(sqlstate.FeatureNotSupported, format, arguments...)
 }
 
-// newRowSource returns the rows of one column with the given values.
-func newRowSource(values []Value) RowSource { return newTableSource(values, 1) }
-
 // newTableSource returns values as rows of columnCount columns.
 func newTableSource(values []Value, columnCount int) RowSource {
 	return func() (row []Value, _ error) {

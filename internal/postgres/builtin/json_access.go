@@ -45,6 +45,9 @@ func (v jsonValue) iterateChildren() iter.Seq[jsonValue] {
 }
 
 func (v jsonValue) countChildren() (count int64) {
+	if v.isBinary {
+		return int64(jsonb.Document(v.content).CountChildren())
+	}
 	for range v.iterateChildren() {
 		count++
 	}
@@ -106,6 +109,9 @@ func (v jsonValue) findElement(index int64) jsonValue {
 	}
 	if index < 0 {
 		index += v.countChildren()
+	}
+	if v.isBinary {
+		return jsonValue{jsonb.Document(v.content).FindElement(int(index)), true}
 	}
 	for element := range v.iterateChildren() {
 		if index--; index == -1 {

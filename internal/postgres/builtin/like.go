@@ -14,13 +14,8 @@ func (t *table) addPatternMatching() {
 		if !options.ignoresCase {
 			patterns += map[bool]string{false: " like", true: " notlike"}[options.isNegated]
 		}
-		t.addScalar(patterns, func(c *Call, a []Value) (Value, error) {
-			text, pattern := a[0].Bytes(), a[1].Bytes()
-			if options.ignoresCase {
-				both, _ := c.returnText(appendLower(appendLower(c.getBuffer(), text), pattern))
-				text, pattern = both.Bytes()[:len(text)], both.Bytes()[len(text):]
-			}
-			isMatch, err := matchLike(text, pattern, a[0].Kind() == query.KindText)
+		t.addScalar(patterns, func(_ *Call, a []Value) (Value, error) {
+			isMatch, err := matchLike(a[0].Bytes(), a[1].Bytes(), a[0].Kind() == query.KindText, options.ignoresCase)
 			if err != nil {
 				return Value{}, err
 			}
@@ -38,7 +33,7 @@ func (t *table) addPatternMatching() {
 }
 
 // matchLike only ever returns to the latest %, because that can absorb whatever an earlier one could.
-func matchLike(text, pattern []byte, isUTF8 bool) (bool, error) {
+func matchLike(text, pattern []byte, isUTF8, ignoresCase bool) (bool, error) {
 	skipCharacter := func(index int) int {
 		for index++; isUTF8 && index < len(text) && !utf8.RuneStart(text[index]); {
 			index++
@@ -64,7 +59,7 @@ func matchLike(text, pattern []byte, isUTF8 bool) (bool, error) {
 			case expected == '\\':
 				expected, patternIndex = pattern[patternIndex], patternIndex+1
 			}
-			isMatch, textIndex = text[textIndex] == expected, textIndex+1
+			isMatch, textIndex = text[textIndex] == expected || ignoresCase && toLower(text[textIndex]) == toLower(expected), textIndex+1
 		}
 		if isMatch {
 			continue
@@ -73,7 +68,7 @@ func matchLike(text, pattern []byte, isUTF8 bool) (bool, error) {
 			return false, nil
 		}
 		retryTextIndex = skipCharacter(retryTextIndex)
-		if first := pattern[retryPatternIndex]; first != '_' && first != '\\' && first != '%' {
+		if first := pattern[retryPatternIndex]; first != '_' && first != '\\' && first != '%' && (!ignoresCase || !isLetter(first)) {
 			distance := bytes.IndexByte(text[retryTextIndex:], first)
 			if distance < 0 {
 				return false, nil

@@ -58,7 +58,6 @@ func toUpper(character byte) byte {
 func isDigit(character byte) bool        { return character-'0' <= 9 }
 func isLetter(character byte) bool       { return toLower(character)-'a' < 26 }
 func isAlphanumeric(character byte) bool { return isLetter(character) || isDigit(character) }
-func isSpace(character byte) bool        { return character == ' ' || character-'\t' <= '\r'-'\t' }
 
 // Under the collation C, only the letters of ASCII have cases.
 func appendLower(output, text []byte) []byte {

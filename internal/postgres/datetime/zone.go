@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	_ "embed" // For the zones and their abbreviations.
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -63,7 +64,7 @@ var loadZones = sync.OnceValue(func() map[string]func() *Zone {
 	archive, zones := tar.NewReader(decompressed), map[string]func() *Zone{}
 	for {
 		header, err := archive.Next()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return zones
 		}
 		require(err)

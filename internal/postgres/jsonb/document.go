@@ -8,7 +8,6 @@ import (
 	"iter"
 	"slices"
 
-	"quorate/internal/postgres/numeric"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -42,7 +41,7 @@ func NewDepthError() error {
 
 // Document is an encoded value: its Kind, the size of its content as a varint, and the content. That of a string is its
 // UTF-8, and that of a number its encoding as a numeric. An array holds its elements. An object holds each key, as a
-// string, and its value, in the order of CompareKeys and without duplicates.
+// string, and its value, in the order of CompareKeys and without duplicates. An index precedes these children if they are many.
 type Document []byte
 
 // The documents without content.
@@ -77,10 +76,10 @@ func locateContent(encoded []byte) (start, end int) {
 	return len(encoded), len(encoded)
 }
 
-// GetContent returns the bytes after the size.
+// GetContent returns the bytes after the size, without an index.
 func (d Document) GetContent() []byte {
-	start, end := locateContent(d)
-	return d[start:end]
+	_, content := d.cutIndex()
+	return content
 }
 
 func cutDocument(encoded []byte) (first Document, rest []byte) {
@@ -114,14 +113,6 @@ func (d Document) IterateMembers() iter.Seq2[[]byte, Document] {
 	}
 }
 
-// CountChildren returns the length of an array, or twice the number of an object's members.
-func (d Document) CountChildren() (count int) {
-	for range d.IterateElements() {
-		count++
-	}
-	return count
-}
-
 // CompareKeys orders the keys of an object: shorter ones first.
 func CompareKeys(left, right []byte) int {
 	if len(left) != len(right) {
@@ -130,29 +121,9 @@ func CompareKeys(left, right []byte) int {
 	return bytes.Compare(left, right)
 }
 
-// FindMember returns nil if d is no object or lacks key.
-func (d Document) FindMember(key []byte) Document {
-	if d.Kind() == KindObject {
-		for candidate, value := range d.IterateMembers() {
-			if len(candidate) > len(key) {
-				break
-			}
-			if bytes.Equal(candidate, key) {
-				return value
-			}
-		}
-	}
-	return nil
-}
-
 // AppendScalar appends a document with the given content.
 func AppendScalar(output []byte, kind Kind, content []byte) []byte {
 	return append(binary.AppendUvarint(append(output, byte(kind)), uint64(len(content))), content...)
-}
-
-// AppendNumber appends a finite number.
-func AppendNumber(output []byte, number numeric.Number) []byte {
-	return Finish(number.AppendEncoded(Begin(output, KindNumber)), len(output))
 }
 
 // Begin starts a document whose content the caller appends. Finish must follow.
@@ -164,6 +135,9 @@ func Finish(output []byte, start int) []byte {
 	contentStart := start + 2
 	if Kind(output[start]) == KindObject {
 		output = sortMembers(output, contentStart)
+	}
+	if Kind(output[start]) >= KindArray {
+		output = insertIndex(output, contentStart)
 	}
 	var buffer [binary.MaxVarintLen64]byte
 	size := binary.AppendUvarint(buffer[:0], uint64(len(output)-contentStart))
@@ -275,17 +249,8 @@ func (d Document) containsNested(other Document) bool {
 		}
 		return true
 	case d.Kind() == KindObject:
-		rest := d.GetContent()
 		for key, expected := range other.IterateMembers() {
-			var candidate, value Document
-			for order := -1; order != 0; order = CompareKeys(candidate.GetContent(), key) {
-				if order > 0 || len(rest) == 0 {
-					return false
-				}
-				candidate, rest = cutDocument(rest)
-				value, rest = cutDocument(rest)
-			}
-			if !value.containsNested(expected) {
+			if value := d.FindMember(key); value == nil || !value.containsNested(expected) {
 				return false
 			}
 		}

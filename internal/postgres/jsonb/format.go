@@ -40,7 +40,7 @@ func (d Document) appendIndented(output []byte, level int) []byte {
 	case KindString:
 		return AppendQuoted(output, d.GetContent())
 	case KindNumber:
-		return numeric.Decode(d.GetContent()).AppendText(output)
+		return numeric.FormatText(output, d.GetContent())
 	case KindNull, KindFalse, KindTrue:
 		return append(output, [...]string{KindNull: "null", KindFalse: "false", KindTrue: "true"}[kind]...)
 	}

@@ -163,8 +163,8 @@ func (p *parser) parseNumber() error {
 	if p.output == nil {
 		return nil
 	}
-	number, err := numeric.Parse(p.text[start:p.offset])
-	if p.output = number.AppendEncoded(p.output); len(p.output) > 2*query.MaxValueBytes {
+	var err error
+	if p.output, err = numeric.EncodeText(p.output, p.text[start:p.offset]); len(p.output) > 2*query.MaxValueBytes {
 		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "the JSON value exceeds the limit of %d MiB", query.MaxValueBytes>>20)
 	}
 	return err

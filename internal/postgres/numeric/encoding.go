@@ -1,10 +1,5 @@
 package numeric
 
-import (
-	"math/big"
-	"slices"
-)
-
 // The first byte of the stored encoding. A number is 0.DIGITS * 10^exponent, and the headers ascend with the value.
 // None can start a number in SQLite's syntax, so no affinity converts the text.
 const (
@@ -26,18 +21,18 @@ const (
 // AppendEncoded appends the stored encoding of n, which must pass CheckRange. It is ASCII text that sorts like the number
 // if trailing spaces are ignored: the header, the significant digits, and a space for each trailing zero of the fraction.
 func (n Number) AppendEncoded(output []byte) []byte {
-	sign := n.Sign()
-	if !n.IsFinite() {
-		return append(output, [...]byte{headerNegativeInfinity, headerZero, headerInfinity, headerNaN}[n.class+1])
-	}
-	if sign == 0 {
-		return appendRepeated(append(output, headerZero), ' ', n.Scale())
-	}
 	var buffer [40]byte
-	digits := n.appendDigits(buffer[:0])
-	exponent := len(digits) - n.Scale()
-	for digits[len(digits)-1] == '0' {
-		digits = digits[:len(digits)-1]
+	d := n.convertToDecimal(buffer[:0])
+	return d.appendEncoded(output)
+}
+
+func (d *decimal) appendEncoded(output []byte) []byte {
+	digits, exponent, sign := d.digits, d.exponent, 1
+	if len(digits) == 0 {
+		return appendRepeated(append(output, [...]byte{headerNegativeInfinity, headerZero, headerInfinity, headerNaN}[d.class+1]), ' ', int(d.scale))
+	}
+	if d.isNegative {
+		sign = -1
 	}
 	distance := min(max(exponent-minShortExponent+2, 1), maxHeaderDistance)
 	output = append(output, byte(headerZero+sign*distance))
@@ -56,7 +51,7 @@ func (n Number) AppendEncoded(output []byte) []byte {
 		}
 		output = append(output, negativeTerminator)
 	}
-	return appendRepeated(output, ' ', n.Scale()-max(len(digits)-exponent, 0))
+	return appendRepeated(output, ' ', int(d.scale)-max(len(digits)-exponent, 0))
 }
 
 func appendRepeated(output []byte, character byte, count int) []byte {
@@ -68,70 +63,46 @@ func appendRepeated(output []byte, character byte, count int) []byte {
 
 // Decode is the inverse of AppendEncoded. Malformed input gives an arbitrary number.
 func Decode(encoded []byte) Number {
+	var buffer [40]byte
+	d := decodeDecimal(encoded, buffer[:0])
+	return d.convertToNumber()
+}
+
+// decodeDecimal aliases encoded, or appends the digits of a negative number to buffer.
+func decodeDecimal(encoded, buffer []byte) (d decimal) {
 	if len(encoded) == 0 {
-		return NaN
+		return d
 	}
 	end := len(encoded)
 	for end > 1 && encoded[end-1] == ' ' {
 		end--
 	}
-	distance, digits, scale := int(encoded[0])-headerZero, encoded[1:end], len(encoded)-end
-	isNegative := distance < 0
-	switch {
-	case distance == 0:
-		return New(0, scale)
-	case encoded[0] == headerNegativeInfinity:
-		return NegativeInfinity
-	case encoded[0] == headerInfinity:
-		return Infinity
-	case len(digits) == 0:
-		return NaN
-	case isNegative:
+	distance, digits := int(encoded[0])-headerZero, encoded[1:end]
+	d.scale, d.isNegative = int32(len(encoded)-end), distance < 0
+	if len(digits) == 0 {
+		d.class = class(min(max(distance/(maxHeaderDistance+1), -1), 1))
+		if encoded[0] == headerNaN {
+			d.class = classNaN
+		}
+		return d
+	}
+	if d.isNegative {
 		distance, digits = -distance, digits[:len(digits)-1]
 	}
-	exponent := distance + minShortExponent - 2
+	d.exponent = distance + minShortExponent - 2
 	if (distance == 1 || distance == maxHeaderDistance) && len(digits) >= 3 {
 		biased := (int(digits[0]-'0')<<12 | int(digits[1]-'0')<<6 | int(digits[2]-'0')) & exponentMask
-		if isNegative {
+		if d.isNegative {
 			biased ^= exponentMask
 		}
-		exponent, digits = biased-exponentBias, digits[3:]
+		d.exponent, digits = biased-exponentBias, digits[3:]
 	}
-	scale += max(len(digits)-exponent, 0)
-	zeroCount := exponent + scale - len(digits)
-	if exponent+scale > maxWideDigitCount {
-		return decodeLarge(digits, isNegative, zeroCount, scale)
-	}
-	magnitude := parseWide(digits)
-	if isNegative {
-		magnitude = powersOfTen[len(digits)].subtract(magnitude).subtract(wide{low: 1})
-	}
-	if zeroCount > 0 {
-		magnitude, _ = magnitude.multiply(powersOfTen[zeroCount])
-	}
-	return newWide(magnitude, isNegative, scale)
-}
-
-func decodeLarge(digits []byte, isNegative bool, zeroCount, scale int) Number {
-	if isNegative {
-		digits = slices.Clone(digits)
-		for index, digit := range digits {
-			digits[index] = '0' + '9' - digit
+	if d.isNegative {
+		for _, digit := range digits {
+			buffer = append(buffer, '0'+'9'-digit)
 		}
+		digits = buffer
 	}
-	coefficient := parseDigits(digits)
-	if isNegative {
-		coefficient.Neg(coefficient)
-	}
-	return NewLarge(coefficient.Mul(coefficient, computePowerOfTen(zeroCount)), scale)
-}
-
-// parseDigits splits long input, for which big.Int.SetString is quadratic.
-func parseDigits(digits []byte) *big.Int {
-	if len(digits) <= maxWideDigitCount {
-		return parseWide(digits).convertToLarge()
-	}
-	lowCount := max(len(digits)/2, maxWideDigitCount)
-	high := parseDigits(digits[:len(digits)-lowCount])
-	return high.Add(high.Mul(high, computePowerOfTen(lowCount)), parseDigits(digits[len(digits)-lowCount:]))
+	d.digits, d.scale = digits, d.scale+int32(max(len(digits)-d.exponent, 0))
+	return d
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// ErrSyntax means that the input of Parse or ParseBinary is malformed.
+// ErrSyntax means that the input of a parser is malformed.
 var ErrSyntax = errors.New("invalid input syntax for type numeric")
 
 // cutDigits appends the leading decimal digits of text to digits. An underscore may stand between two of them.
@@ -34,24 +34,37 @@ func cutSign(text []byte) (rest []byte, sign int) {
 }
 
 // Parse converts PostgreSQL's text format without surrounding white space.
-func Parse(text []byte) (n Number, err error) {
+func Parse(text []byte) (Number, error) {
+	var buffer [40]byte
+	d, err := parseText(text, buffer[:0])
+	return d.convertToNumber(), err
+}
+
+// EncodeText appends the stored encoding of the text that Parse accepts.
+func EncodeText(output, text []byte) ([]byte, error) {
+	var buffer [40]byte
+	d, err := parseText(text, buffer[:0])
+	return d.appendEncoded(output), err
+}
+
+func parseText(text, buffer []byte) (d decimal, err error) {
 	magnitude, sign := cutSign(text)
 	switch {
 	case len(magnitude) > 2 && magnitude[0] == '0' && strings.IndexByte("xob", magnitude[1]|0x20) >= 0:
+		var n Number
 		n, err = parseWithRadix(magnitude)
+		d = n.convertToDecimal(buffer)
 	case len(magnitude) > 0 && magnitude[0] <= '9':
-		n, err = parseDecimal(magnitude)
+		d, err = parseDecimal(magnitude, buffer)
 	case bytes.EqualFold(text, []byte("nan")):
-		n = NaN
+		d.class = classNaN
 	case bytes.EqualFold(magnitude, []byte("inf")) || bytes.EqualFold(magnitude, []byte("infinity")):
-		n = Infinity
+		d.class = class(sign)
 	default:
 		err = ErrSyntax
 	}
-	if sign < 0 {
-		n = n.Negate()
-	}
-	return n, err
+	d.isNegative = sign < 0 && len(d.digits) > 0
+	return d, err
 }
 
 func parseWithRadix(text []byte) (Number, error) {
@@ -66,10 +79,9 @@ func parseWithRadix(text []byte) (Number, error) {
 	return n, n.CheckRange()
 }
 
-func parseDecimal(text []byte) (Number, error) {
+func parseDecimal(text, buffer []byte) (decimal, error) {
 	const maxExponent = 1<<30 - 1
-	var buffer [40]byte
-	digits, rest := cutDigits(buffer[:0], text)
+	digits, rest := cutDigits(buffer, text)
 	scale := 0
 	if len(rest) > 0 && rest[0] == '.' {
 		wholeCount := len(digits)
@@ -82,7 +94,7 @@ func parseDecimal(text []byte) (Number, error) {
 		exponent := 0
 		for _, digit := range exponentDigits {
 			if exponent = 10*exponent + int(digit-'0'); exponent > maxExponent {
-				return Number{}, NewOverflowError()
+				return decimal{}, NewOverflowError()
 			}
 		}
 		if len(exponentDigits) > 0 {
@@ -90,40 +102,44 @@ func parseDecimal(text []byte) (Number, error) {
 		}
 	}
 	if len(digits) == 0 || len(rest) > 0 {
-		return Number{}, ErrSyntax
+		return decimal{}, ErrSyntax
 	}
-	for len(digits) > 0 && digits[0] == '0' {
-		digits = digits[1:]
+	d := newDecimal(digits, scale, max(scale, 0), false)
+	if scale > maxScale || d.exponent > maxWholeDigitCount {
+		return decimal{}, NewOverflowError()
 	}
-	switch {
-	case scale > maxScale || len(digits) > 0 && len(digits)-scale > maxWholeDigitCount:
-		return Number{}, NewOverflowError()
-	case len(digits) == 0:
-		return New(0, max(scale, 0)), nil
-	case len(digits) > maxWideDigitCount || scale < 0:
-		return NewLarge(parseDigits(digits), scale), nil
-	}
-	return newWide(parseWide(digits), false, scale), nil
+	return d, nil
 }
 
 // AppendText appends PostgreSQL's text format.
 func (n Number) AppendText(output []byte) []byte {
-	if !n.IsFinite() {
-		return append(output, [...]string{"-Infinity", "", "Infinity", "NaN"}[n.class+1]...)
+	var buffer [40]byte
+	d := n.convertToDecimal(buffer[:0])
+	return d.appendText(output)
+}
+
+// FormatText appends the text format of a stored encoding.
+func FormatText(output, encoded []byte) []byte {
+	var buffer [40]byte
+	d := decodeDecimal(encoded, buffer[:0])
+	return d.appendText(output)
+}
+
+func (d *decimal) appendText(output []byte) []byte {
+	if d.class != classFinite {
+		return append(output, [...]string{"-Infinity", "", "Infinity", "NaN"}[d.class+1]...)
 	}
-	if n.Sign() < 0 {
+	if d.isNegative {
 		output = append(output, '-')
 	}
-	var buffer [40]byte
-	digits := n.appendDigits(buffer[:0])
-	wholeCount := len(digits) - n.Scale()
-	switch {
-	case n.scale == 0:
-		return append(output, digits...)
-	case wholeCount <= 0:
-		return append(appendRepeated(append(output, "0."...), '0', -wholeCount), digits...)
+	wholeCount := min(max(d.exponent, 0), len(d.digits))
+	if output = appendRepeated(append(output, d.digits[:wholeCount]...), '0', max(d.exponent, 1)-wholeCount); d.scale == 0 {
+		return output
 	}
-	return append(append(append(output, digits[:wholeCount]...), '.'), digits[wholeCount:]...)
+	output = append(output, '.')
+	end := len(output) + int(d.scale)
+	output = append(appendRepeated(output, '0', -d.exponent), d.digits[wholeCount:]...)
+	return appendRepeated(output, '0', end-len(output))
 }
 
 // String returns PostgreSQL's text format.
@@ -135,27 +151,25 @@ const (
 	signNaN, signInfinity, signNegativeInfinity = 0xc000, 0xd000, 0xf000
 )
 
-// AppendBinary appends PostgreSQL's binary format: the count of groups of four digits, the weight of the first, the sign,
-// the scale and the groups, each in 16 bits.
-func (n Number) AppendBinary(output []byte) []byte {
+// FormatBinary appends PostgreSQL's binary format of a stored encoding: the count of groups of four digits, the weight of
+// the first, the sign, the scale and the groups, each in 16 bits.
+func FormatBinary(output, encoded []byte) []byte {
 	const infinityScale = 32 // PostgreSQL sends bits of its header here.
-	sign, scale, weight := signPositive, n.Scale(), 0
-	var buffer [32]byte
-	digits := buffer[:0]
+	var buffers [2][48]byte
+	d := decodeDecimal(encoded, buffers[0][:0])
+	sign, scale, weight, digits := signPositive, int(d.scale), 0, buffers[1][:0]
 	switch {
-	case n.IsNaN():
+	case d.class == classNaN:
 		sign = signNaN
-	case n.class == classInfinity:
+	case d.class == classInfinity:
 		sign, scale = signInfinity, infinityScale
-	case n.class == classNegativeInfinity:
+	case d.class == classNegativeInfinity:
 		sign, scale = signNegativeInfinity, infinityScale
-	case n.Sign() != 0:
-		if n.Sign() < 0 {
+	case len(d.digits) > 0:
+		if weight = (d.exponent - 1) >> 2; d.isNegative {
 			sign = signNegative
 		}
-		exponent := n.GetExponent()
-		weight = (exponent - 1) >> 2
-		digits = bytes.TrimRight(n.appendDigits(appendRepeated(digits, '0', 4*weight+4-exponent)), "0")
+		digits = append(appendRepeated(digits, '0', 4*weight+4-d.exponent), d.digits...)
 		digits = appendRepeated(digits, '0', -len(digits)&3)
 	}
 	for _, field := range [...]int{len(digits) / 4, weight, sign, scale} {
@@ -167,11 +181,11 @@ func (n Number) AppendBinary(output []byte) []byte {
 	return output
 }
 
-// ParseBinary is the inverse of AppendBinary. It drops the digits beyond the scale.
-func ParseBinary(input []byte) (Number, error) {
+// EncodeBinary is the inverse of FormatBinary. It drops the digits beyond the scale.
+func EncodeBinary(output, input []byte) ([]byte, error) {
 	const headerBytes = 8
 	if len(input) < headerBytes || len(input) != headerBytes+2*int(binary.BigEndian.Uint16(input)) {
-		return Number{}, ErrSyntax
+		return nil, ErrSyntax
 	}
 	weight, sign, scale := int(int16(binary.BigEndian.Uint16(input[2:]))), binary.BigEndian.Uint16(input[4:]), int(binary.BigEndian.Uint16(input[6:]))
 	var buffer [40]byte
@@ -179,28 +193,22 @@ func ParseBinary(input []byte) (Number, error) {
 	for groups := input[headerBytes:]; len(groups) > 0; groups = groups[2:] {
 		group := binary.BigEndian.Uint16(groups)
 		if group > 9999 {
-			return Number{}, ErrSyntax
+			return nil, ErrSyntax
 		}
 		digits = append(digits, byte('0'+group/1000), byte('0'+group/100%10), byte('0'+group/10%10), byte('0'+group%10))
 	}
 	switch {
 	case sign == signNaN:
-		return NaN, nil
+		return NaN.AppendEncoded(output), nil
 	case sign == signInfinity:
-		return Infinity, nil
+		return Infinity.AppendEncoded(output), nil
 	case sign == signNegativeInfinity:
-		return NegativeInfinity, nil
+		return NegativeInfinity.AppendEncoded(output), nil
 	case scale > maxScale || sign != signPositive && sign != signNegative:
-		return Number{}, ErrSyntax
+		return nil, ErrSyntax
 	}
-	var n Number
-	if digitScale := len(digits) - 4*weight - 4; len(digits) <= maxWideDigitCount && digitScale >= 0 {
-		n = newWide(parseWide(digits), false, digitScale)
-	} else {
-		n = NewLarge(parseDigits(digits), digitScale)
-	}
-	if n = n.Round(scale, RoundTowardZero); sign == signNegative {
-		n = n.Negate()
-	}
-	return n, n.CheckRange()
+	digitScale := len(digits) - 4*weight - 4
+	droppedCount := min(max(digitScale-scale, 0), len(digits))
+	d := newDecimal(digits[:len(digits)-droppedCount], digitScale-droppedCount, scale, sign == signNegative)
+	return d.appendEncoded(output), nil
 }

@@ -52,7 +52,8 @@ func Classify(statement string) Summary {
 	case "commit", "end":
 		s.Verb, s.IsSessionCommand, s.EndsTransaction = query.VerbCommit, true, true
 	case "rollback", "abort":
-		if s.Verb, s.IsSessionCommand = query.VerbRollback, true; scanner.Next().IsWord("to") || scanner.Next().IsWord("to") {
+		s.Verb, s.IsSessionCommand = query.VerbRollback, true
+		if second, third := scanner.Next(), scanner.Next(); second.IsWord("to") || third.IsWord("to") {
 			s.Verb = query.VerbRollbackTo
 		}
 		s.EndsTransaction = s.Verb == query.VerbRollback

@@ -18,7 +18,7 @@ const MaxDimensionCount = 6
 type Dimension struct{ Length, Lower int32 }
 
 // Array is a decoded array. Its stored encoding has the Collation and the count of dimensions in one byte each, then the
-// length and lower bound of each dimension as zigzag varints, and then the elements.
+// length and lower bound of each dimension as zigzag varints, the index, and the elements.
 type Array struct {
 	// Collation is that of the elements.
 	Collation      Collation
@@ -26,6 +26,25 @@ type Array struct {
 	dimensions     [MaxDimensionCount]Dimension
 	// Elements holds the results of AppendPacked, with the last subscript varying fastest.
 	Elements []byte
+	// index has the offset in Elements of every indexStride-th one after the first, in 4 little-endian bytes. It belongs to
+	// the decoded value, so only FindElement uses it.
+	index []byte
+}
+
+const indexStride = 32
+
+func (a *Array) measureIndex() int { return 4 * max((a.CountElements()-1)/indexStride, 0) }
+
+// FindElement takes a zero-based index in the array as it was decoded.
+func (a *Array) FindElement(index int) (element Value) {
+	rest := a.Elements
+	if entry := index / indexStride; entry > 0 {
+		rest = rest[binary.LittleEndian.Uint32(a.index[4*entry-4:]):]
+	}
+	for range index%indexStride + 1 {
+		element, rest = CutPacked(rest)
+	}
+	return element
 }
 
 // NewArray returns an array of one dimension that starts at 1.
@@ -54,14 +73,23 @@ func decodeArray(encoded []byte) (a Array) {
 	for index := range a.dimensionCount {
 		a.dimensions[index] = Dimension{Length: cutNumber(), Lower: cutNumber()}
 	}
+	indexBytes := min(max(a.measureIndex(), 0), len(a.Elements))
+	a.index, a.Elements = a.Elements[:indexBytes], a.Elements[indexBytes:]
 	return a
 }
 
 // AppendEncoded appends the stored encoding.
 func (a *Array) AppendEncoded(output []byte) []byte {
-	output = append(slices.Grow(output, 8+len(a.Elements)), byte(a.Collation), byte(a.dimensionCount))
+	output = append(slices.Grow(output, 8+a.measureIndex()+len(a.Elements)), byte(a.Collation), byte(a.dimensionCount))
 	for _, dimension := range a.Dimensions() {
 		output = binary.AppendVarint(binary.AppendVarint(output, int64(dimension.Length)), int64(dimension.Lower))
+	}
+	rest := a.Elements
+	for range a.measureIndex() / 4 {
+		for range indexStride {
+			_, rest = CutPacked(rest)
+		}
+		output = binary.LittleEndian.AppendUint32(output, uint32(len(a.Elements)-len(rest)))
 	}
 	return append(output, a.Elements...)
 }

@@ -3,6 +3,7 @@ package types
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -68,6 +69,8 @@ func listStoredEncodings() []encodingTest {
 		{JSONB, `{"b": [null, true, false], "aa": 1.50}`, "text \x07\x15\x02\x01b\x06\x06\x01\x00\x05\x00\x04\x00\x02\x02aa\x03\x04e15 "},
 		{Int4.Array, "{}", "text \x00\x00"},
 		{Int4.Array, "[0:0][1:2]={{-1,NULL}}", "text \x00\x02\x02\x00\x04\x02\x01\x01\x00"},
+		{Bool.Array, "{" + strings.Repeat("f,", 32) + "t}", "text \x00\x01\x42\x02\x40\x00\x00\x00" + strings.Repeat("\x01\x00", 32) + "\x01\x02"},
+		{JSONB, "[" + strings.Repeat("null, ", 32) + "true]", "text \x06\x4c\x08\x08\x21\x00\x00\x00\x40\x00\x00\x00" + strings.Repeat("\x01\x00", 32) + "\x05\x00"},
 		{Numeric.Array, "{1.0}", "text \x01\x01\x02\x02\x03\x03e1 "},
 		{Float8.Array, "{2}", "text \x00\x01\x02\x02\x02\x00\x00\x00\x00\x00\x00\x00\x40"},
 		{Bytea.Array, `{"\\x61"}`, "text \x00\x01\x02\x02\x04\x01a"},

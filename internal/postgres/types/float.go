@@ -110,6 +110,9 @@ func appendFloatText(c *Context, t *Type, output []byte, value Value) ([]byte, e
 // accepts a tie, as in 1e+23, where PostgreSQL adds digits.
 func appendLargeFloat(output []byte, number float64, bitSize int) []byte {
 	const exactBits = 1100
+	if magnitude := math.Abs(number); magnitude < 1<<24 || bitSize == 64 && magnitude < 1<<53 { // A tie would need a fraction.
+		return strconv.AppendFloat(output, number, 'e', -1, bitSize)
+	}
 	for text := strconv.AppendFloat(nil, number, 'e', -1, bitSize); ; {
 		decimal, _, _ := big.ParseFloat(string(text), 10, exactBits, big.ToNearestEven)
 		nudge := new(big.Float).SetMantExp(decimal, -exactBits/2)

@@ -17,27 +17,24 @@ func GetNumeric(value Value) numeric.Number { return numeric.Decode(value.Bytes(
 
 var numericCodec = &codec{
 	parseText: func(_ *Context, t *Type, input []byte) (Value, error) {
-		number, err := numeric.Parse(trimSpace(input))
+		encoded, err := numeric.EncodeText(make([]byte, 0, 16), trimSpace(input))
 		if errors.Is(err, numeric.ErrSyntax) {
 			err = newSyntaxError(t, input)
 		}
-		if err != nil {
-			return Value{}, err
-		}
-		return NewNumeric(number), nil
+		return query.NewTextBytes(encoded), err
 	},
 	parseBinary: func(_ *Context, t *Type, input []byte) (Value, error) {
-		number, err := numeric.ParseBinary(input)
+		encoded, err := numeric.EncodeBinary(make([]byte, 0, 16), input)
 		if err != nil {
 			return Value{}, newBinaryError(t)
 		}
-		return NewNumeric(number), nil
+		return query.NewTextBytes(encoded), nil
 	},
 	appendText: func(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
-		return GetNumeric(value).AppendText(output), nil
+		return numeric.FormatText(output, value.Bytes()), nil
 	},
 	appendBinary: func(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
-		return GetNumeric(value).AppendBinary(output), nil
+		return numeric.FormatBinary(output, value.Bytes()), nil
 	},
 }
 

@@ -70,3 +70,11 @@ RESET statement_timeout;
 SELECT regexp_replace('1234567', '(\d)(?=(\d{3})+$)', '\1,', 'g'), 'barbaz' ~ 'b(.).*b\1', 'Secret1' ~ '^(?=.*\d)(?=.*[A-Z]).{6,}$', regexp_replace('ab cb', '\mb|b\M', 'X', 'g');
 -- refused
 SELECT regexp_match('aaa', '(a{1,2})+');
+
+-- Arrays and JSON values with an index, at each size around its stride
+CREATE TABLE large AS SELECT n, array_agg(nullif(g, 5)) AS a, jsonb_agg(g) AS j, jsonb_object_agg('k' || g, g) AS o
+  FROM unnest('{15,16,17,31,32,33,64,65,200}'::int[]) n, generate_series(1, n) g GROUP BY n;
+SELECT n, g, a[g], (0 || a)[g], j -> g, j -> -g, o -> ('k' || g), o ? ('k' || g), (o - 'k3' || '{"k0": 0}') -> ('k' || g), (j || j) -> g, o @> jsonb_build_object('k' || g, g)
+  FROM large, generate_series(-1, n + 1) g;
+SELECT *, a[30:34], array_remove(a, 1), a::text[], jsonb_array_length(j - 0), jsonb_set(j, '{32}', 'null'), jsonb_insert(o, '{a}', j), j @> '[16]', to_jsonb(a) = j
+  FROM large ORDER BY o, j, a;
