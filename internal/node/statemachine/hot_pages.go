@@ -18,11 +18,12 @@ const (
 // IsCold reports whether the node is loading the pages that its clients will need. It serves them meanwhile, but slowly.
 func (m *Machine) IsCold() bool { return m.isCold.Load() }
 
-// runHotPageLoading loads the leader's hot pages after the start and after each snapshot, unless misses are cheap.
+// runHotPageLoading loads the leader's hot pages after the start and after each snapshot, unless misses are cheap. It waits
+// until the node has caught up, so that it does not delay a promotion.
 func (m *Machine) runHotPageLoading(ctx context.Context) {
 	for loadedCount := int64(-1); m.options.DialSource != nil && timeutil.Sleep(ctx, hotPagesPollInterval); {
 		state, snapshotCount := m.replicator.State(), m.snapshotCount.Load()
-		if snapshotCount == loadedCount || state.Leader == nil || !state.IsCaughtUp && snapshotCount == 0 || m.GetSnapshotProgress() != nil || m.GetDamage() != nil {
+		if snapshotCount == loadedCount || state.Leader == nil || !state.IsCaughtUp || m.GetSnapshotProgress() != nil || m.GetDamage() != nil {
 			continue
 		}
 		loadedCount = snapshotCount
