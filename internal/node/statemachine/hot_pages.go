@@ -2,10 +2,12 @@ package statemachine
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/changeset"
+	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/snapshot"
 )
 
@@ -27,27 +29,40 @@ func (m *Machine) runHotPageLoading(ctx context.Context) {
 			continue
 		}
 		loadedCount = snapshotCount
-		if !state.IsLeader && m.GetClusterVersion() >= changeset.Format060 && !m.Store.FitsKernelCache(m.Store.LastCheckpoint().PageCounts) {
-			m.loadHotPages(ctx, state.Leader.Addresses.Peer)
+		if m.GetClusterVersion() >= changeset.Format060 && !m.Store.FitsKernelCache(m.Store.LastCheckpoint().PageCounts) {
+			m.loadHotPages(ctx)
 		}
 	}
 }
 
-func (m *Machine) loadHotPages(ctx context.Context, address string) {
+// loadHotPages asks each leader in turn until one answers, this node leads, or maxColdDuration has passed.
+func (m *Machine) loadHotPages(ctx context.Context) {
 	m.isCold.Store(true)
 	defer m.isCold.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, maxColdDuration)
 	defer cancel()
-	startTime := time.Now()
-	connection, err := m.options.DialSource(ctx, address)
-	if err != nil {
-		return // The node is reporting that it cannot reach the leader.
+	for startTime := time.Now(); !m.replicator.State().IsLeader; {
+		hot, err := m.fetchHotPages(ctx)
+		if err == nil {
+			pageCount := m.Store.LoadHotPages(ctx, hot)
+			m.options.Logger.Info("warmed the cache", "pages", pageCount, "duration", time.Since(startTime))
+			return
+		}
+		if !timeutil.Sleep(ctx, hotPagesPollInterval) {
+			m.options.Logger.Info("the cache stays cold", "error", err)
+			return
+		}
 	}
-	hot, err := snapshot.FetchHotPages(ctx, connection)
-	if err != nil {
-		m.options.Logger.Info("the cache stays cold", "source", address, "error", err)
-		return
+}
+
+func (m *Machine) fetchHotPages(ctx context.Context) (pagestore.PageBitmap, error) {
+	leader := m.replicator.State().Leader
+	if leader == nil {
+		return pagestore.PageBitmap{}, errors.New("the cluster has no leader")
 	}
-	pageCount := m.Store.LoadHotPages(ctx, hot)
-	m.options.Logger.Info("warmed the cache", "source", address, "pages", pageCount, "duration", time.Since(startTime))
+	connection, err := m.options.DialSource(ctx, leader.Addresses.Peer)
+	if err != nil {
+		return pagestore.PageBitmap{}, err
+	}
+	return snapshot.FetchHotPages(ctx, connection)
 }

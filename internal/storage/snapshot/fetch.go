@@ -182,12 +182,17 @@ func (r *receiver) shouldReplace(chosen *source, deadline time.Time) bool {
 }
 
 // findFastestSource returns the source that stored the most groups in the last pass, or nil if none has answered.
+// A reserve must have stored reserveRankDivisor times as many.
 func (r *receiver) findFastestSource() (fastest *source) {
+	const reserveRankDivisor = 4
 	computeRank := func(s *source) int {
-		if s.hasFailedFinalPass {
+		switch {
+		case s.hasFailedFinalPass:
 			return -1
+		case s.IsReserve:
+			return s.storedGroupCount
 		}
-		return s.storedGroupCount
+		return reserveRankDivisor*s.storedGroupCount + 1
 	}
 	for _, candidate := range r.sources {
 		if candidate.offer != nil && (fastest == nil || computeRank(candidate) > computeRank(fastest)) {

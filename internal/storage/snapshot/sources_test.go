@@ -153,6 +153,19 @@ func TestReserveSourceSendsOnlyWhileTheOthersLimitTheTransfer(t *testing.T) {
 	})
 }
 
+func TestFinalPassSparesAReserveThatIsSlightlyFaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spared, other := newSource(t, largePageCount), newSource(t, largePageCount)
+		other.checkpointPages(t, sourceIndex+1, 0, 1, 9000)
+		sources, links := connectOverLinks(other, 2)
+		sources[1].replica, sources[1].isReserve = spared, true
+		links[0].bytesPerSecond.Store(linkBytesPerSecond / 2)
+		if progress, _ := measureCopy(t, FetchOptions{}, sources...); progress.Sources[1].ReceivedBytes < progress.Sources[0].ReceivedBytes {
+			t.Fatalf("sources = %v, expected that the reserve sent more", progress.Sources)
+		}
+	})
+}
+
 func TestNewSourceJoinsARunningTransfer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sources, links := connectOverLinks(newSource(t, largePageCount), 2)
