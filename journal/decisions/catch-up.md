@@ -1,6 +1,8 @@
 # Catching up without slowing clients
 
-Status: current
+Status: superseded
+
+[Passes from all sources](replacement.md) replaced the stripes and the fixed rate in 0.6.0. The replay in large batches remains.
 
 ## Problem
 

@@ -1,0 +1,135 @@
+# Replacing a node in passes from all sources
+
+Status: in progress
+
+## Problem
+
+Release 0.5.0 needed 10 s for 2 GB and 116 s for 25.7 GB, with no resource 60% busy. It had a fixed rate, gave each source a fixed
+stripe, started again after a restart, and then replayed the log since the source's checkpoint for 11 to 15 s.
+[The storage format](../../docs/internals/storage-format.md#snapshot-protocol) describes what replaced it.
+
+## Where the time goes
+
+Only one machine receives, so the phases have no percentiles; the tables give each run. Pairs are read / write p99 in milliseconds.
+
+### Standard size
+
+`quorate bench --shipments 5000000 --churn --duration 54s` on a quiet 32-core machine, three alternating runs of each release, with
+two wipes and one old image in each. The pages take 1.1 to 1.2 GB after compression. The disk wrote 2.9 GB/s, so with the
+stabilization period of 0.5 s **the limit is about 1.0 s**.
+
+| Seconds | Limit | 0.5.0 | Now |
+|---|---|---|---|
+| Start until the first request | 0.1 | 0.07–0.46 | 0.06–0.39 |
+| First pass | 0.4 | 8.2–8.9 | 0.8–1.3 |
+| Final pass and installation | | | 0.1–0.2 |
+| Replay and promotion | 0.5 | 0.9–1.2 | 0.5–0.8 |
+| **Exit to voter, wiped** | 1.0 | 9.6–10.4 | **1.6–2.7** |
+| Exit to voter, old image (220 to 330 MB differ) | | 2.6–3.8 | 1.4–1.8 |
+| p99 of the whole run | | 1.39–1.74 / 5.4–6.7 | **1.47–2.00 / 6.3–7.4** |
+| p99 with all voters | | 0.71–0.85 / 3.6–4.7 | 0.78–0.97 / 4.1–4.5 |
+| p99 of the worst second of a follower's wipe | | 2.8–3.1 / 6 | 2.3–4.2 / 7 |
+
+**The latency target is missed:** the seconds of a transfer have three to five times the read p99, where 1.25 is the aim. The whole
+run is no better than before, although a voter is missing for a fifth of the time. The two builds differ in much else, too. Log syncs stay
+at 1.0 to 1.5 ms while the followers' queue delay rises to 2.2 ms, so the cause is probably processor contention.
+
+### Full size
+
+Five machines with 8 cores and 31 GiB, 25.6 GB of pages, 15 GB of records. The hosts withheld 0 to 3.5 cores, changing by the second.
+Four senders delivered 403 MB/s to an idle machine, so **the link's limit is 37 s** without further compression. The receiver's disk is
+the other limit, and it varied: four `dd` processes with `O_DIRECT` wrote 4 GB at 1,400 to 2,000 MB/s, and the next 11 GB at 70 to
+630 MB/s, **68 s in all**. Each row is one wipe.
+
+| Build | Load | Passes, s | Replay and promotion | Start to voter | What limited it |
+|---|---|---|---|---|---|
+| First pacer | A third of the reads | 91, 23, 0.8, 1.5 | 1.9 | 119 | The pacer fell to 20 MB/s |
+| Pacer with a floor | The same | 47, 6.1, 2.8, 4.8 | 1.4 | 64 | The link, the pacer, and short messages |
+| With compression | The same | 50, 1.1, 1.3 | 1.5 | 54 | Sources with 1 to 3 idle cores |
+| With batches and spared sources | The same | 63, 1.6, 0.6 | 1.9 | 67 | The disk, 93 to 99% busy at 54 to 126 MB/s |
+| The same | The same | 68, 1.7, 0.9 | 2.5 | 73 | The disk; paced for 28 s |
+| The same, through the kernel's cache | The same | 82, 2.5, 1.3 | 2.4 | 88 | The disk; paced for 37 s |
+| With hot pages | **Rated** | 35, 1.0, 0.8 | 2.2 | **39** | The link; paced for 10 s |
+| The same | **Rated** | 68, 1.8, 1.2 | 3.3 | **75** | The disk; paced for 26 s |
+| The same | None | 64, 0.9, 0.6 | 2.1 | 68 | The disk: 590 MB/s for 20 s, then 5 to 240 |
+
+In the run of 39 s the receiver computed on 1.5 cores, waited for its disk on 1.1, and left 4.1 idle. It received 220 to 450 MB/s. The
+target of 42 s was met only in the one run whose disk kept up. The other runs with the final transfer were within 1.1 times the `dd` figure, which
+was measured at another time. So the slowdown of 0.5.0 from 280 to 155 MB/s was probably the host's disk, and not the kernel's cache as we had guessed: it
+happens with `O_DIRECT` and with `dd` too.
+
+Under the rated load, the p99 was 38 / 46 with all voters and 45 / 65 with one missing: 1.2 and 1.4 times, on a noisy baseline. No request
+failed in either load, and both audits passed. A receiver that was killed at 66% resumed 4.23 million pages, and received only the other 2.12 million.
+
+## Decisions
+
+### Further passes instead of a replay during the transfer
+
+| Option | Assessment |
+|---|---|
+| Record each group's log position, and patch stored groups while others arrive (the plan; not built) | Each patch reads its page from the disk that the transfer is saturating. The store's writer would need a base that is still growing, and truncations and restores need rules of their own. It still ends with a comparison of all hashes |
+| **Repeat the exchange of hashes, from the sources' latest versions** | The pages that changed are in the sources' caches. It costs 2 to 4% more pages and 2 to 4 s. Earlier passes are only hints, so the argument for correctness is that of 0.5.0: one exchange with one version |
+
+The replay and promotion fell from 11–15 s to 1.4–3.3 s. A writer that changes pages almost as fast as they arrive ends the passes early, and
+the log does the rest. Sources need no checkpoint, and pin a version for a second or one final pass instead of a whole transfer.
+
+### Resumption
+
+The file `import` lists table leaves, not a table, so a damaged leaf loses one group and no accounting. Nothing in it is trusted: each page is
+read, verified and compared with a source again. Missing groups go first, or a node that restarts often would only ever verify.
+
+### The pacer
+
+The first version multiplied the rate by 0.7 while the latency was high, with a floor of 16 MiB/s, and undid that if three steps did not help.
+It passed a simulation with independent noise. On real hosts the noise comes in bursts, luck passed the test of three steps, and the rate
+stayed near 20 MB/s while the p99 was 100 to 200 ms anyway. 0.5.0 had made the same mistake. The floor is now half of the unpaced rate: that is enough to
+drain a saturated disk or link, because the unpaced rate is what they deliver. A constant recovery factor of 1.3 left simulated clients slow for 35% of the
+time; a growing one, for under 15%.
+
+Transfer threads call `sched_yield` after every 16 pages, because polling workers yield to them for a whole time slice. Its own gain is not established: two
+single runs on four busy cores gave 32 / 48 without and 21 / 27 with it.
+
+### Compression
+
+Groups of the freight data, with thread CPU time for each page:
+
+| Sent | Bytes a page | Compress | Decompress |
+|---|---|---|---|
+| The stored s2 records | 2,320 | | |
+| Huffman coding of the records | 1,958 | 5.1 µs | 2.2 µs |
+| **Zstandard of the records** | 1,423 | 15 µs | 3.2 µs |
+| Zstandard of the pages | 1,308 | 22 µs, after decoding | 5.1 µs, and 8 to encode the record |
+
+It pays where the link is the limit: an idle cluster stored 590 MB/s over a link of about 450. With two compressors for each source, the transfers had 12 GB
+instead of 15.4. On sources without idle cores it coincided with twice the p99, so it now depends on the member's capacity. Loopback has no link to spare.
+
+### The kernel's cache
+
+At the standard size, direct writes gave a write p99 of 20 to 27 ms during a transfer against 10 to 14, in one run each, and 0.4 to 0.8 s more. So a receiver bypasses
+the cache only for data that would not stay there. At the full size the disk's variation hid any difference.
+
+### Hot pages
+
+After three of five promotions with direct writes, the p99 rose from about 30 to 70–175 ms for several seconds. A node now loads the pages that the leader has read twice:
+0.7 million in 11 s, and 0.8 million until the limit of 20 s. While it did so with clients, the p99 was 30 to 65 against 14 afterwards. It has since been made to shed them
+meanwhile, and to start only after its replay. **That combination is not measured.** The cache has one bit for each page, so the list is unranked.
+
+### Restore
+
+For 358 MiB, the node spent 4.3 s of CPU time in `integrity_check`, 2.1 s looking for type mismatches, and about 5 s sending, encoding and storing pages, one step at a time. The checks now run
+on up to four connections. Into three nodes on four busy cores, alternating runs took 29, 20 and 11 s before, and 18, 16 and 8 s after. **The target is far off.**
+
+## Fault tests
+
+`quorate-faults --clusters 2 --rate 400 -- --max-log-mib 8` passed 300 replacements. With `--production --clusters 3 --seed 11`, a later build passed 229, and then failed the limit of 2 s
+for a write stall by 11 ms, during blocked appends. The logs of all four other nodes were stalled at that moment, on a disk that other programs were using; no transfer was running.
+
+## Remaining work, in order
+
+1. The p99 during a transfer at the standard size. The pacer sees the leader's mean, first after 0.5 s, and starts without a limit. Try the members' p99 from `placement.Assessment`, a slow start,
+   and less work for each page: a source decodes each record only to verify it (3 µs of about 7), which the receiver repeats.
+2. Restore. From the archive, build the page store in an empty node's data directory (`Coverage.Restore`, whose `StoreGroup` can now run concurrently), start a cluster from it as
+   `recover` does, and let the others fetch it. For a file, pipeline the steps, and send a checksummed backup during its check, which can only warn or repair. One large table is still checked on one thread.
+3. Measure hot pages with shedding, a disk capped at 125 MiB/s, a slow source and an old image at the full size, on hosts whose disks keep their rate. Compile the busy statements before clients arrive.
+4. 1,000 replacements in one run of the fault harness, on a quiet disk.
+5. A source that refuses one damaged page is dropped for 5 s, so two sources with different damage in one group cannot complete it. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting.
