@@ -17,11 +17,14 @@ linters:
           files: ["**/internal/{platform,query,service,storage,consensus,peer,security}/**", "!$test"]
           deny: [{pkg: quorate/internal/sql}]
         without-consensus:
-          files: ["**/internal/{platform,query,service,storage,sql,protocol,security,cli}/**", "!$test"]
+          files: ["**/internal/{platform,query,service,storage,sql,postgres,clientsession,protocol,security,cli}/**", "!$test"]
           deny: [{pkg: quorate/internal/consensus}, {pkg: quorate/internal/peer}]
         without-node:
-          files: ["**/internal/{platform,query,service,storage,consensus,peer,sql,protocol,security,cli}/**", "!$test"]
+          files: ["**/internal/{platform,query,service,storage,consensus,peer,sql,postgres,clientsession,protocol,security,cli}/**", "!$test"]
           deny: [{pkg: quorate/internal/node}]
         without-protocols:
-          files: ["**/internal/{platform,query,service,storage,consensus,peer,sql,node,security,cli}/**", "!**/node/server/**", "!$test"]
+          files: ["**/internal/{platform,query,service,storage,consensus,peer,sql,postgres,clientsession,node,security,cli}/**", "!**/node/server/**", "!$test"]
           deny: [{pkg: quorate/internal/protocol}]
+        without-translator:
+          files: ["**/internal/postgres/**", "!$test"]
+          deny: [{pkg: quorate/internal/sql/translate}, {pkg: quorate/internal/sql/typed}, {pkg: quorate/internal/sql/types}]
