@@ -206,6 +206,8 @@ func (t *Table) waitLocked(ctx context.Context, owner *Owner, held *lock, mode M
 	queued, startTime := &waiter{owner: owner, mode: mode, lock: held}, time.Now().Add(-owner.priorityDelay)
 	owner.priorityDelay = 0
 	held.addWaiter(queued)
+	t.contention.startTimes[queued] = startTime
+	defer delete(t.contention.startTimes, queued)
 	var err error
 	if mode != ModeNoWait {
 		err = t.resolveDeadlockLocked(owner)

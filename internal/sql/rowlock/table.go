@@ -73,11 +73,12 @@ type Table struct {
 	peakLockCount             int
 	requestCount, searchCount uint64
 	changes                   recentChanges
+	contention                contention
 }
 
 // NewTable returns a Table whose requests wait for at most timeout for each holder. Its locks count against budget.
 func NewTable(timeout time.Duration, budget *memory.Budget) *Table {
-	return &Table{timeout: timeout, budget: budget, locks: map[Key]*lock{}}
+	return &Table{timeout: timeout, budget: budget, locks: map[Key]*lock{}, contention: contention{startTimes: map[*waiter]time.Time{}}}
 }
 
 // GetTimeout returns how long a request of owner waits for one holder.

@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,10 @@ import (
 // newBlockedQueue returns a queue without free slots. Its first waiter stays until the test calls answerWaitersLocked,
 // as a task does in a long queue of the scheduler.
 func newBlockedQueue() *admissionQueue {
-	return &admissionQueue{countFreeSlots: func() int { return 0 }, waiters: []*admissionWaiter{{arrivalTime: time.Now()}}, busySince: time.Now()}
+	return &admissionQueue{
+		countFreeSlots: func() int { return 0 }, countLockSlots: func() int { return 1 },
+		waiters: []*admissionWaiter{{arrivalTime: time.Now()}}, busySince: time.Now(),
+	}
 }
 
 func (q *admissionQueue) startWaiting(ctx context.Context) <-chan error {
@@ -59,6 +63,26 @@ func TestCanceledWaiterDoesNotStopTheAdmissionQueue(t *testing.T) {
 		queue.unblock()
 		if err := <-later; err != nil || len(queue.waiters) > 0 {
 			t.Errorf("the later waiter returned %v and left %d waiters", err, len(queue.waiters))
+		}
+	})
+}
+
+func TestAdmissionWaitsForChainsOfLocksEvenWithIdleProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lockSlotCount atomic.Int64
+		queue := &admissionQueue{countFreeSlots: func() int { return 100 }, countLockSlots: func() int { return int(lockSlotCount.Load()) }}
+		ctx, cancel := context.WithCancel(t.Context())
+		canceled, refused := queue.startWaiting(ctx), queue.startWaiting(t.Context())
+		cancel()
+		time.Sleep(admissionWindow)
+		if len(canceled) == 0 || len(refused) > 0 {
+			t.Fatal("expected a result only for the canceled waiter")
+		}
+		admitted := queue.startWaiting(t.Context())
+		refusal := <-refused
+		lockSlotCount.Store(1)
+		if err := <-admitted; err != nil || !errors.Is(refusal, errNotAdmitted) {
+			t.Errorf("the results are %v and %v, expected a refusal and no error", refusal, err)
 		}
 	})
 }

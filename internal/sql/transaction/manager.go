@@ -41,9 +41,10 @@ type Manager struct {
 	connections *connectionPool
 	admission   admissionQueue
 
-	mutex sync.Mutex
-	open  map[rowid.WriteID]*Transaction
-	kept  map[rowid.WriteID]*keptRowids
+	mutex      sync.Mutex
+	open       map[rowid.WriteID]*Transaction
+	kept       map[rowid.WriteID]*keptRowids
+	contention contentionLimit
 }
 
 // NewManager returns a Manager whose transactions read source and commit through destination.
@@ -53,8 +54,9 @@ func NewManager(source *database.Database, destination *writer.Writer, jobs *job
 	m := &Manager{
 		database: source, writer: destination, jobs: jobs, options: options,
 		open: map[rowid.WriteID]*Transaction{}, kept: map[rowid.WriteID]*keptRowids{},
-		connections: newConnectionPool(source), admission: admissionQueue{countFreeSlots: countFreeWorkerSlots},
+		connections: newConnectionPool(source),
 	}
+	m.admission = admissionQueue{countFreeSlots: countFreeWorkerSlots, countLockSlots: m.countLockSlots}
 	m.writer.SetEpochObserver(m.startEpoch)
 	return m
 }
