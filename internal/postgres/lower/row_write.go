@@ -137,7 +137,7 @@ func planRowInsert(p *planner, write *ir.Write, w *RowWrite) {
 	w.RowStep = r.addStep(renderInsertedRows(r, write, nil), OutputBuffer, false)
 	w.InsertSQL = "INSERT INTO " + w.Table.GetSource() + " (" + joinList(names) + ") VALUES (" + joinList(values) + ")"
 	if conflict := write.OnConflict; conflict != nil {
-		if w.InsertSQL += formatConflictClauses(conflict, " DO NOTHING"); conflict.Excluded != nil {
+		if w.InsertSQL += formatConflictClauses(conflict, formatSkipAction(w.Table)); conflict.Excluded != nil {
 			w.FindConflict = planConflictSearch(p, write)
 		}
 	}

@@ -201,7 +201,7 @@ func renderInsertedRows(r *renderer, write *ir.Write, checkedTable *catalog.Rela
 }
 
 func renderOnConflict(r *renderer, write *ir.Write) string {
-	conflict, action := write.OnConflict, " DO NOTHING"
+	conflict, action := write.OnConflict, formatSkipAction(write.Target.Relation)
 	if conflict.Excluded != nil {
 		if mayUpdateTwice(write) && readsTable(r.planner, write.Target.Relation, append(listAssignedValues(conflict.Assignments), conflict.Where)) {
 			refuseFeature("a subquery on the target table in ON CONFLICT DO UPDATE of several rows")
@@ -211,6 +211,18 @@ func renderOnConflict(r *renderer, write *ir.Write) string {
 			formatClause("WHERE", renderFilter(r, ir.SplitConjunction(conflict.Where)))
 	}
 	return formatConflictClauses(conflict, action)
+}
+
+// formatSkipAction returns DO NOTHING in a form that shows the existing row to the session, which waits for a
+// transaction that is removing it. The function returns false.
+func formatSkipAction(table *catalog.Relation) string {
+	column := "rowid"
+	for _, candidate := range table.ListColumns() { // The last one is the least likely to be a key, which needs more code.
+		if candidate.Generated == nil {
+			column = catalog.GetColumnStorageName(candidate.Number)
+		}
+	}
+	return " DO UPDATE SET " + column + " = " + column + " WHERE quorate_is_locked('" + table.GetSource() + "', rowid)"
 }
 
 func formatConflictClauses(conflict *ir.OnConflict, action string) (sql string) {

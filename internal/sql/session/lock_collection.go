@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 
+	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowchange"
@@ -16,8 +17,11 @@ import (
 type lockCollection struct {
 	lastTable *rowchange.Table
 	// firstRowValues holds the locks of the unique values of the first changed row. It needs StartChangeLog.
-	firstRowValues []rowlock.Key
-	policy         WaitPolicy
+	firstRowValues  []rowlock.Key
+	conflictingRows []rowlock.Request
+	// skippingQuery is set while a query with SKIP LOCKED runs.
+	skippingQuery *lockingState
+	policy        WaitPolicy
 	// isIncomplete says that the keys of a change could not be computed.
 	isIncomplete bool
 }
@@ -27,6 +31,10 @@ func (s *Session) GetWaitPolicy() WaitPolicy { return s.locks.policy }
 
 // GetFirstRowValues returns the locks of the unique values of the first logged row, if it was updated.
 func (s *Session) GetFirstRowValues() []rowlock.Key { return s.locks.firstRowValues }
+
+// GetConflictingRows returns the locks for which ON CONFLICT DO NOTHING must wait, without keeping them. It needs
+// StartChangeLog. Otherwise they are part of ChangedRows.
+func (s *Session) GetConflictingRows() []rowlock.Request { return s.locks.conflictingRows }
 
 // HasAllLocks reports whether ChangedRows lacks no lock.
 func (s *Session) HasAllLocks() bool { return !s.locks.isIncomplete && !s.ChangedRows.IsApproximate() }
@@ -57,14 +65,41 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 		return
 	}
 	addExclusive := func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeExclusive}) }
+	hasFreedValue := false
 	err := cmp.Or(
-		s.Changes.VisitUniqueValues(change, rowchange.Old, true, addExclusive),
+		s.Changes.VisitUniqueValues(change, rowchange.Old, true, func(key rowlock.Key) { addExclusive(key); hasFreedValue = true }),
 		s.Changes.VisitUniqueValues(change, rowchange.New, true, addExclusive),
 		s.Changes.VisitParentValues(change, func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeShared}) }))
+	if hasFreedValue {
+		addExclusive(getFreedValuesKey(change.GetRowLockKey()))
+	}
 	if err == nil && s.isLoggingChanges() && s.changeLog.ChangeCount() == 0 && change.HasSide(rowchange.New) {
 		err = s.Changes.VisitUniqueValues(change, rowchange.Old, false, func(key rowlock.Key) { s.locks.firstRowValues = append(s.locks.firstRowValues, key) })
 	}
 	s.locks.isIncomplete = s.locks.isIncomplete || err != nil
+}
+
+// getFreedValuesKey returns the lock that is held while the row with rowKey gives up a unique value. Unlike the other
+// locks of a row, FOR UPDATE does not take it.
+func getFreedValuesKey(rowKey rowlock.Key) rowlock.Key {
+	return rowchange.ExtendRowKey(rowKey, query.NewInteger(0))
+}
+
+// testLock implements sqlite.LockFunctionName. With the name of a table and a rowid, it records the row that has made
+// ON CONFLICT skip another, and returns false.
+func (s *Session) testLock(arguments []query.Value) (isLocked bool) {
+	switch {
+	case len(arguments) != 2 || arguments[0].Kind() != query.KindText:
+		return s.locks.skippingQuery != nil && s.isRowLocked(s.locks.skippingQuery, arguments)
+	case s.RecordsValueKeys && s.IsLocked != nil:
+		rowKey := rowchange.ExtendRowKey(hashTableName(codec.AliasString(arguments[0].Bytes())), arguments[1])
+		if request := (rowlock.Request{Key: getFreedValuesKey(rowKey), Mode: rowlock.ModeShared}); !s.isLoggingChanges() {
+			s.ChangedRows.AddOther(request)
+		} else if len(s.locks.conflictingRows) < rowlock.MaxOwnerLockCount/4 {
+			s.locks.conflictingRows = append(s.locks.conflictingRows, request)
+		}
+	}
+	return false
 }
 
 // LockTable implements engine.Connection.
@@ -107,7 +142,7 @@ func (source *lockedSource) visitRowLocks(values []query.Value, strength lockStr
 	}
 }
 
-// isRowLocked implements sqlite.LockFunctionName. Its first argument is an index in locking.sources.
+// isRowLocked takes an index in locking.sources, and the key columns of that source.
 func (s *Session) isRowLocked(locking *lockingState, arguments []query.Value) (isLocked bool) {
 	if len(arguments) == 0 || uint64(arguments[0].Integer()) >= uint64(len(locking.sources)) {
 		return false
@@ -132,8 +167,8 @@ func (r *scriptRun) deliverLockedRows(statement *preparedStatement) error {
 		return err
 	}
 	if s.locks.policy = max(s.locks.policy, locking.clause.policy); locking.clause.policy == PolicySkipLocked {
-		s.SetLockTest(func(arguments []query.Value) bool { return s.isRowLocked(locking, arguments) })
-		defer s.SetLockTest(nil)
+		s.locks.skippingQuery = locking
+		defer func() { s.locks.skippingQuery = nil }()
 	}
 	row, err := keyQuery.Step()
 	if err == nil && statement.isLast {

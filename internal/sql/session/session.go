@@ -209,6 +209,7 @@ func Open(config Config) (*Session, error) {
 	if s.recordsChangedRows = config.RecordsChangedRows; s.recordsChangedRows {
 		s.Changes.Subscribe(lockKeyRecorder{s})
 		s.Changes.Subscribe(&s.Moves)
+		s.SetLockTest(s.testLock)
 	}
 	s.host.poll, s.checkPageUse = config.Poll, config.CheckPageUse
 	s.catalog.Schema = translate.SchemaReader{ForEachRow: s.forEachSchemaRow, DescribeColumns: s.describeColumns, GetIndex: s.getDefinitionIndex}

@@ -353,3 +353,68 @@ func TestReplacingTheNewestRowDoesNotConflictWithAnotherInsert(t *testing.T) {
 	replacer.mustCommit()
 	requireEqual(t, run.runStatement(nil, "SELECT name FROM tag ORDER BY 1"), formatOutcome("a\nd\ne", 3, nil))
 }
+
+func TestIncrementGuardsAnInsertThatSharesAnotherRow(t *testing.T) {
+	t.Parallel()
+	const increment = "UPDATE customer SET balance = balance + 1 WHERE id = 1"
+	node := newTestNode(t, shopSchema)
+	first, second := node.beginReadCommitted(), node.beginReadCommitted()
+	for _, transaction := range []testTransaction{first, second} {
+		transaction.runSQL(increment, "INSERT INTO invoice (customer) VALUES (1)")
+		transaction.mustCommit()
+	}
+	first, second = node.beginReadCommitted(), node.beginReadCommitted()
+	first.runSQL(increment, "INSERT INTO invoice (customer) VALUES (2)")
+	getResult := second.requireWait(increment)
+	requireEqual(t, first.runSQL("SELECT id FROM customer WHERE id = 2 FOR UPDATE"), "2")
+	first.mustCommit()
+	requireContains(t, getResult(), "changed 1")
+}
+
+func TestPendingIncrementLeavesItsRowToTheHolderUnderTheNextLeader(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, shopSchema)
+	holder, adder := node.beginReadCommitted(), node.beginReadCommitted()
+	for _, transaction := range []testTransaction{holder, adder} {
+		transaction.runSQL("UPDATE customer SET balance = balance + 1 WHERE id = 1")
+	}
+	getBalance := holder.requireWait("SELECT balance FROM customer WHERE id = 1")
+	adderOptions := readCommittedOptions
+	adderOptions.ResumedLog = adder.ExportLog()
+	adder.Rollback() // The log is also that of a transaction which waits for holder.
+	requireEqual(t, getBalance(), "11")
+	holderOptions := node.suspendForLeaderChange(holder)[0]
+	adder, holder = node.beginWithOptions(adderOptions), node.beginWithOptions(holderOptions)
+	holder.mustCommit()
+	adder.mustCommit()
+	requireEqual(t, node.querySQL("SELECT balance FROM customer WHERE id = 1"), "12")
+}
+
+func TestSkippedInsertWaitsForTheRemovalOfTheExistingRow(t *testing.T) {
+	t.Parallel()
+	for holderSQL, expectedCount := range map[string]int64{
+		"DELETE FROM job": 1, "UPDATE job SET is_done = true": 1, "UPDATE job SET attempts = 5": 0, "SELECT 1 FROM job FOR UPDATE": 0,
+	} {
+		for _, isRequest := range []bool{false, true} {
+			run := interleaving{node: newTestNode(t)}
+			run.database = run.node.CreateDatabase("shop", "CREATE TABLE job (name text, is_done boolean, attempts integer)",
+				"CREATE UNIQUE INDEX ON job (name) WHERE NOT is_done", "INSERT INTO job VALUES ('a', false)")
+			holder, inserter := new(run.node.beginReadCommitted()), new(run.node.beginReadCommitted())
+			if isRequest {
+				inserter = nil
+			}
+			run.runStatement(holder, holderSQL)
+			isWaiting, getResult := run.node.startCall(func() string {
+				return run.runStatement(inserter, "INSERT INTO job VALUES ('a', false) ON CONFLICT DO NOTHING")
+			})
+			holder.mustCommit()
+			if result := getResult(); isWaiting != (expectedCount > 0) || result != formatOutcome("", expectedCount, nil) {
+				t.Errorf("after %s (a request: %t): waited = %t with result %q, expected %d rows", holderSQL, isRequest, isWaiting, result, expectedCount)
+			}
+			if expectedCount == 0 { // The inserter has kept no lock.
+				requireEqual(t, run.runStatement(nil, "DELETE FROM job"), formatOutcome("", 1, nil))
+			}
+			run.node.Close()
+		}
+	}
+}

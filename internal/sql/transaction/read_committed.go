@@ -69,6 +69,7 @@ type attempt struct {
 	// isCoveredByLocks says that the result depends on nothing but the keys in observed.Locks.
 	isCoveredByLocks bool
 	hasHiddenInput   bool
+	conflictingRows  []rowlock.Request
 	// needsSerializable is the reason for errNeedsSerializable, unless it is due to an outdated version.
 	needsSerializable bool
 }
@@ -284,6 +285,7 @@ func (t *Transaction) describeAttemptLocked(run *attempt, statement *query.State
 	r, s := &t.readCommitted, t.connection.Session
 	reads, rows, changeCount, observed := s.GetReads(), &s.ChangedRows, s.ChangeLog().ChangeCount(), &run.observed
 	run.policy, observed.Counters, observed.Repetition = s.GetWaitPolicy(), s.Counters(), writer.RepeatChanges
+	run.conflictingRows = slices.Clone(s.GetConflictingRows())
 	run.needsSerializable = s.StatementTraits()&session.TraitsWithEffects&^session.TraitWrites != 0 || !s.CanSuspend() || !s.HasAllLocks() ||
 		r.lockCount+len(rows.Keys)+len(rows.Others) > maxLockCount
 	if run.needsSerializable || t.options.ReadOnly || rows.IsEmpty() {
@@ -294,7 +296,9 @@ func (t *Transaction) describeAttemptLocked(run *attempt, statement *query.State
 	switch readsOtherRows := reads.Shape&(sqlite.ShapeReadsOtherRows|sqlite.ShapeHasHiddenInput) != 0; {
 	case changeCount == 0 || reads.ProgramCount == 0 || readsOtherRows:
 	case reads.Shape&sqlite.ShapeDependsOnTarget == 0:
-		run.isCoveredByLocks, observed.Repetition = true, writer.RepeatInsertion
+		if run.isCoveredByLocks = true; !t.sharesOtherRows(rows.Others) {
+			observed.Repetition = writer.RepeatInsertion
+		}
 	case reads.Shape == incrementShape && reads.ProgramCount == 1 && changeCount == 1 && len(rows.Keys) == 1 && len(rows.Others) == 1 &&
 		len(s.AppendSequenceValues(nil, statement)) == 0:
 		run.isCoveredByLocks, observed.Repetition = true, writer.RepeatIncrement
@@ -331,6 +335,9 @@ func (t *Transaction) validateAttemptLocked(run *attempt) error {
 	}
 	if run.needsSerializable {
 		return errNeedsSerializable
+	}
+	if err := t.waitForConflictingRowsLocked(run.conflictingRows); err != nil {
+		return err
 	}
 	return t.takeLocksLocked(run.observed.Locks, run.policy)
 }

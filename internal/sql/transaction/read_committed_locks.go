@@ -58,6 +58,20 @@ func (t *Transaction) takeLocksLocked(requests []rowlock.Request, policy session
 	return t.followGrantLocked(grant)
 }
 
+// waitForConflictingRowsLocked is takeLocksLocked for Session.GetConflictingRows, but keeps none of the locks.
+func (t *Transaction) waitForConflictingRowsLocked(requests []rowlock.Request) error {
+	if len(requests) == 0 {
+		return nil
+	}
+	locks, owner := t.manager.database.RowLocks, t.claims.owner
+	grantCount := locks.CountGrants(owner)
+	err := t.takeLocksLocked(requests, session.PolicyWait)
+	if t.endReason == nil {
+		locks.ReleaseLaterGrants(owner, grantCount)
+	}
+	return err
+}
+
 // waitForRequestsLocked takes the locks of tables first. It retains no connection and no changed page.
 func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total rowlock.Grant, _ error) {
 	t.discardCopyLocked()
@@ -121,6 +135,15 @@ func (t *Transaction) upgradeIncrementsLocked() error {
 	return t.followGrantLocked(grant)
 }
 
+// sharesOtherRows reports whether increments are pending, and requests share a row that is none of theirs. If an increment
+// serves as a mutex, two transactions must not hold such a share, because each may need that row exclusively later.
+func (t *Transaction) sharesOtherRows(requests []rowlock.Request) bool {
+	pending := t.readCommitted.pendingIncrements
+	return len(pending) > 0 && slices.ContainsFunc(requests, func(request rowlock.Request) bool {
+		return request.Mode == rowlock.ModeShared && !slices.ContainsFunc(pending, func(index int) bool { return slices.Contains(t.log.Observations[index].Locks, request) })
+	})
+}
+
 // listIncrementShares returns the shared locks that only the pending increments need. If a waiting transaction kept
 // them, two that have incremented one row would wait for each other.
 func (t *Transaction) listIncrementShares() (keys []rowlock.Key) {
@@ -179,8 +202,13 @@ func (t *Transaction) restoreLocksLocked(origin logOrigin, areKept bool) error {
 			return errLocksLost
 		}
 		requests := observed.Locks
-		if observed.Repetition == writer.RepeatIncrement && !slices.Contains(r.pendingIncrements, index) {
-			requests = []rowlock.Request{{Key: requests[0].Key, Mode: rowlock.ModeExclusive}, requests[len(requests)-1]}
+		switch tableLock := requests[len(requests)-1]; {
+		case observed.Repetition != writer.RepeatIncrement:
+		case slices.Contains(r.pendingIncrements, index):
+			// It may have been waiting for an exclusive holder, which must get its lock back. Nothing depends on the row yet.
+			requests = []rowlock.Request{tableLock}
+		default:
+			requests = []rowlock.Request{{Key: requests[0].Key, Mode: rowlock.ModeExclusive}, tableLock}
 		}
 		grant, isGranted, err := t.tryLocksLocked(requests)
 		if err != nil || !isGranted || !areKept && grant.OutdatedSequence >= r.epoch.startSequence {
