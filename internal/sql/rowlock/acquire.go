@@ -35,6 +35,9 @@ func (m Mode) isShared() bool { return m >= ModeShared }
 
 func (m Mode) isRevocable() bool { return m <= ModeWrite }
 
+// maxWritePassCount ends a request in ModeWrite that keeps losing locks at deadlocks, so that its write can get priority.
+const maxWritePassCount = 4
+
 // codeBusy is SQLITE_BUSY.
 const codeBusy = 5
 
@@ -100,9 +103,9 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	t.requestCount++
 	owner.requestNumber, owner.firstRequestedIndex = t.requestCount, int32(len(owner.keys))
 	var grant Grant
-	for {
+	for passCount := 1; ; passCount++ {
 		owner.hasYieldedLock = false
-		if err := t.acquireKeysLocked(ctx, owner, keys, mode, &grant); err != nil || !owner.hasYieldedLock {
+		if err := t.acquireKeysLocked(ctx, owner, keys, mode, &grant); err != nil || !owner.hasYieldedLock || mode == ModeWrite && passCount == maxWritePassCount {
 			return grant, err
 		}
 	}

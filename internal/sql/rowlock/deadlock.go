@@ -54,13 +54,17 @@ func (t *Table) breakCycleLocked(cycle []*waiter) (isBroken bool) {
 			return true
 		case held.holder == nil:
 		case held.isRevocable:
-			revocable = held
+			if revocable == nil || held.holder.requestNumber > revocable.holder.requestNumber {
+				revocable = held
+			}
 		case held.keyIndex >= held.holder.firstRequestedIndex && (unreported == nil || held.holder.requestNumber > unreported.holder.requestNumber):
 			unreported = held
 		}
 	}
 	switch {
 	case revocable != nil:
+		// A write that ran again without the lock would only be refused again.
+		revocable.holder.hasYieldedLock = revocable.holder.waiting.mode == ModeWrite
 		t.transferLocked(revocable)
 	case unreported != nil:
 		unreported.holder.hasYieldedLock = true

@@ -254,3 +254,41 @@ func TestGrantReportsTheWritesThatItsModeDependsOn(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteTakesALockAgainThatItHasLostAtADeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, transaction, write := NewTable(DefaultTimeout, memory.Requests), new(Owner), new(Owner)
+		require.NoError(t, <-startAcquire(t.Context(), table, transaction, ModeExclusive, 2))
+		result := startAcquire(t.Context(), table, write, ModeWrite, 1, 2)
+		require.NoError(t, <-startAcquire(t.Context(), table, transaction, ModeExclusive, 1))
+		table.Release(transaction, 0)
+		require.NoError(t, <-result)
+		if !table.IsLocked(transaction, 1, ModeExclusive) {
+			t.Error("the write lacks the lock of key 1")
+		}
+		table.Release(write, 0)
+	})
+}
+
+func TestQueueOfOneRowCountsAsOneCongestedWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, owners := NewTable(DefaultTimeout, memory.Requests), make([]Owner, 6)
+		defer table.Reset()
+		requireCount := func(delay time.Duration, expected int) {
+			t.Helper()
+			time.Sleep(delay)
+			if actual, _ := table.CountCongestedWaits(); actual != expected {
+				t.Errorf("%d waits are congested, expected %d", actual, expected)
+			}
+		}
+		for index := range owners[:5] {
+			startAcquire(t.Context(), table, &owners[index], ModeExclusive, 1)
+		}
+		requireCount(0, 0)
+		requireCount(minLongWaitAge, 1)
+		startAcquire(t.Context(), table, &owners[5], ModeExclusive, 2)
+		startAcquire(t.Context(), table, &owners[0], ModeExclusive, 2)
+		requireCount(ContentionInterval, 4)
+		requireCount(maxWaitAge, 0)
+	})
+}
