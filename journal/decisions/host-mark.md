@@ -43,6 +43,8 @@ Random simulator seeds say nothing about detection: 5,000 passed with the protot
   verdicts in 11 s. None hides a lost entry or vote, erases a disk that contains everything its host has seen, or demotes an ordinary restart. It fails without either half of the mark.
 - `TestOpenAgreesWithTheModelInLongSchedules` runs 1,000 schedules of 20 starts on files, and gets the model's verdicts. It fails without the file of the highest entry.
 - The simulator has four mutations for the rule, and `TestTokensOfRelease050RevealARestoreDuringTheUpgrade` uses the real 0.5.0.
+- Random seeds do look for false refusals. With the host mark, fences, timelines and log repair, seeds 200000001 to 200060000 pass at commit 4ae2a2d8, and
+  the next 100,000 at 5af0e4ca, with 411,125 disk losses and 206,640 cold starts.
 
 The search's first oracle was wrong: it demanded every write of earlier incarnations, and so rejected an image that lacked only a group without entries.
 The tests of the deleted rules went with them.
