@@ -96,7 +96,8 @@ leader limits the job on separate machines.
 
 ## Remaining
 
-- A `COPY` is limited by the 96 MiB of a transaction's log. A larger one needs a long write that consumes a stream.
+- An atomic `COPY` is limited by the 96 MiB of a transaction's log. A larger one needs a long write that consumes a stream. Until
+  then `quorate.batched` commits each MiB: 1.5 million rows (150 MB) took 8.6 s through a follower on three shared cores.
 - Pipelined reads in a read-committed block each confirm the leader, where one request would do.
 - `pgwire.connection` is still one large type, although its transaction state is gone.
 - HTTP requests for a PostgreSQL database have no session, so scripts with `SET` or `BEGIN` need the PostgreSQL protocol.
