@@ -23,6 +23,8 @@ type Storage interface {
 	// QueryRow runs any other statement, and returns a copy of its first row, or nil.
 	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)
 	HasDeferredViolations() bool
+	// ExcludeWrites locks the SQLite table with name against the writes of other transactions.
+	ExcludeWrites(name string) error
 	// UseDatabase gives the definitions that functions and formats see from now on.
 	UseDatabase(database *catalog.Database)
 }
@@ -81,6 +83,9 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 		c.result.Tag = editCatalog(c, node)
 	}
 	if c.hasChanges {
+		if node.GetCommentStmt() == nil {
+			lockChangedTables(c)
+		}
 		storeChanges(c)
 		c.result.Catalog = c.editor.Catalog
 	}

@@ -39,6 +39,8 @@ type Connection interface {
 	DeferForeignKeys(isDeferred bool) error
 	// LockTable locks the SQLite table with name. Its error is returned as a DeliveryError.
 	LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error
+	// ExcludeWrites is LockTable before a change of the table's definition.
+	ExcludeWrites(name string) error
 
 	// ExecuteDefinition and EditSchema implement ddl.Storage.
 	ExecuteDefinition(sql string) error

@@ -77,6 +77,8 @@ func (r *definitionRecorder) ExecuteDefinition(sql string) error {
 
 func (*definitionRecorder) EditSchema(string) error { return nil }
 
+func (*definitionRecorder) ExcludeWrites(string) error { return nil }
+
 // QueryRow runs only the query that decides whether TRUNCATE assigns storages, on which later names depend.
 func (r *definitionRecorder) QueryRow(sql string, _ ...query.Value) ([]query.Value, error) {
 	if !ddl.IsEmptinessQuery(sql) {

@@ -17,6 +17,8 @@ type ChangeSet struct {
 	Keys []Key
 	// Others lists the written tables, and about the first MaxOwnerLockCount values of unique keys.
 	Others []Request
+	// ChangesDefinition says that the write changes the definition of a table in Others.
+	ChangesDefinition bool
 	// Blocker is the element of Others for which Table.AdmitChanges has refused the write, or nil.
 	Blocker *Request
 	// filter is a Bloom filter of all further keys, or nil. A false match causes only a wait.

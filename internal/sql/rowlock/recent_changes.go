@@ -9,6 +9,8 @@ const (
 // recentChanges knows, for each key, a version from which on the key is unchanged.
 type recentChanges struct {
 	slots [changeSlotCount]changeSlot
+	// definitionSequence is the last version that may lack a write with ChangeSet.ChangesDefinition.
+	definitionSequence uint64
 }
 
 // changeSlot is exact for the key that changed last. Its sequences name the last version that may lack a change.
@@ -37,11 +39,11 @@ func (c *recentChanges) recordChangeOfAllKeys(outdatedSequence uint64) {
 }
 
 // getOutdatedSequence returns the last version that may lack a write with which a lock in mode would have conflicted.
-// An owner in ModeCommutative depends on no earlier write.
+// An owner in ModeCommutative depends on no earlier write of rows.
 func (c *recentChanges) getOutdatedSequence(key Key, mode Mode) uint64 {
 	switch mode {
 	case ModeCommutative:
-		return 0
+		return c.definitionSequence
 	case ModeShared:
 		return c.findSequence(key)
 	default:

@@ -210,6 +210,9 @@ func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence 
 	for _, request := range changes.Others {
 		t.changes.recordChange(request.Key, request.Mode, outdatedSequence)
 	}
+	if changes.ChangesDefinition {
+		t.changes.definitionSequence = max(t.changes.definitionSequence, outdatedSequence)
+	}
 	if changes.filter != nil {
 		t.changes.recordChangeOfAllKeys(outdatedSequence)
 	}

@@ -292,3 +292,13 @@ func TestQueueOfOneRowCountsAsOneCongestedWait(t *testing.T) {
 		requireCount(maxWaitAge, 0)
 	})
 }
+
+func TestCommutativeLockIsOutdatedOnlyByAChangedDefinition(t *testing.T) {
+	for changesDefinition, expected := range map[bool]uint64{false: 0, true: 7} {
+		table := NewTable(DefaultTimeout, memory.Requests)
+		table.AdmitChanges(&Owner{}, &ChangeSet{Others: []Request{{1, ModeExclusive}}, ChangesDefinition: changesDefinition}, 7)
+		if grant, _, err := table.TryAcquire(&Owner{}, []Request{{1, ModeCommutative}}); err != nil || grant.OutdatedSequence != expected {
+			t.Errorf("ChangesDefinition = %t: OutdatedSequence = %d with the error %v, expected %d", changesDefinition, grant.OutdatedSequence, err, expected)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 )
 
@@ -126,6 +127,11 @@ func (c *postgresConnection) IsNewCluster() bool {
 
 // HasDeferredViolations implements engine.Connection.
 func (c *postgresConnection) HasDeferredViolations() bool { return c.session.HasDeferredViolations() }
+
+func (c *postgresConnection) ExcludeWrites(name string) error {
+	c.session.ChangedRows.ChangesDefinition = true
+	return c.LockTable(name, rowlock.ModeExclusive, false)
+}
 
 // DeferForeignKeys implements engine.Connection.
 func (c *postgresConnection) DeferForeignKeys(isDeferred bool) error {
