@@ -2,6 +2,7 @@ package clientsession
 
 import (
 	"context"
+	"time"
 
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -97,7 +98,7 @@ func (s *Session) prepareCall(ctx context.Context, statement *query.Statement) e
 func (s *Session) completePostgresStatement(statement *query.Statement) {
 	statement.SessionID = s.ID
 	if !s.beginTime.IsZero() {
-		statement.TransactionTime = s.beginTime.UnixMicro()
+		statement.TransactionTime, statement.StatementTime = s.beginTime.UnixMicro(), time.Now().UnixMicro()
 	}
 }
 

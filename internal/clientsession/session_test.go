@@ -106,6 +106,9 @@ func TestSavepointsTravelOnlyBeforeAStatementOfTheTransaction(t *testing.T) {
 	if actual := strings.Join(database.calls, "; "); actual != expected {
 		t.Errorf("calls %q, expected %q", actual, expected)
 	}
+	if second.StatementTime < first.StatementTime || first.StatementTime < first.TransactionTime {
+		t.Errorf("the statements have the times %d and %d in a transaction from %d", first.StatementTime, second.StatementTime, first.TransactionTime)
+	}
 	if first.TransactionTime == 0 || first.TransactionTime != second.TransactionTime {
 		t.Errorf("the statements of one transaction have the times %d and %d", first.TransactionTime, second.TransactionTime)
 	}

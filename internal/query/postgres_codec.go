@@ -12,7 +12,8 @@ import (
 func appendPostgresFields(buffer []byte, statement *Statement) []byte {
 	buffer = appendOIDs(codec.AppendString(buffer, statement.Settings.encoded), statement.ParameterTypes)
 	buffer = appendSequenceValues(codec.AppendUint(buffer, statement.SessionID), statement.Sequences)
-	buffer = codec.AppendUint(codec.AppendInt(buffer, statement.TransactionTime), statement.ColumnSignature)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, statement.TransactionTime), statement.StatementTime)
+	buffer = codec.AppendUint(buffer, statement.ColumnSignature)
 	var bits uint64
 	for index, flag := range listAnalysisFlags(&statement.Analysis) {
 		if *flag {
@@ -32,7 +33,7 @@ func readPostgresFields(reader *codec.Reader, statement *Statement) {
 	statement.ParameterTypes = readOIDs(reader, statement.ParameterTypes)
 	statement.SessionID = reader.ReadUint()
 	statement.Sequences = readSequenceValues(reader)
-	statement.TransactionTime, statement.ColumnSignature = reader.ReadInt(), reader.ReadUint()
+	statement.TransactionTime, statement.StatementTime, statement.ColumnSignature = reader.ReadInt(), reader.ReadInt(), reader.ReadUint()
 	bits := reader.ReadUint()
 	for index, flag := range listAnalysisFlags(&statement.Analysis) {
 		*flag = bits&(1<<index) != 0

@@ -15,7 +15,7 @@ func newPostgresStatement(database string, values map[string]string) Statement {
 	return Statement{
 		SQL: "SELECT $1, lastval()", Parameters: []Value{NewText("7")}, Settings: NewSettings(database, "clerk", values),
 		ParameterTypes: []uint32{20}, SessionID: 1 << 40, Sequences: []SequenceValue{{SequenceOID: 16384, Value: -3}},
-		Analysis: Analysis{IsKnown: true, Verb: VerbSelect, MayWrite: true}, TransactionTime: 1 << 50, ColumnSignature: ComputeColumnSignature(typedColumns),
+		Analysis: Analysis{IsKnown: true, Verb: VerbSelect, MayWrite: true}, TransactionTime: 1 << 50, StatementTime: 1 << 51, ColumnSignature: ComputeColumnSignature(typedColumns),
 	}
 }
 
@@ -48,7 +48,7 @@ func TestIdentityCoversOnlySettingsThatAffectData(t *testing.T) {
 	original := encodeIdentity(newPostgresStatement("billing", nil))
 	retry := newPostgresStatement("billing", map[string]string{"application_name": "worker-2", "quorate.batched": "off"})
 	retry.SessionID, retry.Sequences = 9, nil
-	retry.TransactionTime, retry.ColumnSignature = 0, 0
+	retry.TransactionTime, retry.StatementTime, retry.ColumnSignature = 0, 0, 0
 	if !bytes.Equal(encodeIdentity(retry), original) {
 		t.Error("a retry on another connection has another identity")
 	}

@@ -65,6 +65,8 @@ type Statement struct {
 	// TransactionTime, if not 0, is the result of now() in microseconds of Unix time. The statements of one
 	// transaction can run on different nodes. It is no part of the identity.
 	TransactionTime int64
+	// StatementTime is the same for statement_timestamp().
+	StatementTime int64
 	// ColumnSignature, if not 0, is ComputeColumnSignature of the result columns that the client expects. See
 	// CheckColumns. It is no part of the identity.
 	ColumnSignature uint64

@@ -132,7 +132,7 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.EnforcesTypes, statement.HasCounters, statement.Counters, statement.Analysis = false, false, Counters{}, Analysis{}
 	statement.LockTimeout = 0
 	statement.Settings, statement.ParameterTypes, statement.SessionID, statement.Sequences = nil, statement.ParameterTypes[:0], 0, nil
-	statement.TransactionTime, statement.ColumnSignature = 0, 0
+	statement.TransactionTime, statement.StatementTime, statement.ColumnSignature = 0, 0, 0
 	if nameCount == uint64(len(statement.Parameters))+5 {
 		readPostgresFields(reader, statement)
 		nameCount = reader.ReadUint()

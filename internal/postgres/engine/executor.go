@@ -121,7 +121,7 @@ func (e *Executor) startStatement(statement *query.Statement, inputs *Inputs) (e
 	}
 	transactionTime := cmp.Or(statement.TransactionTime, inputs.UnixMicroseconds)
 	e.environment.TransactionTime = types.ConvertUnixMicroseconds(transactionTime)
-	e.environment.StatementTime = types.ConvertUnixMicroseconds(max(inputs.UnixMicroseconds, transactionTime))
+	e.environment.StatementTime = types.ConvertUnixMicroseconds(max(cmp.Or(statement.StatementTime, inputs.UnixMicroseconds), transactionTime))
 	return e.resolveNames(statement.Settings)
 }
 
