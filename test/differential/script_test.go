@@ -22,7 +22,7 @@ var (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // startServer returns the URL of a node.
-func startServer(t *testing.T) string {
+func startServer(t testing.TB) string {
 	differential.GetReferenceURL(t)
 	if *serverURL != "" {
 		return *serverURL
