@@ -59,7 +59,7 @@ The first version still timed out on 9 of 73 such queries. The causes, each now 
 | Check | Result |
 |---|---|
 | Generated relational statements, 80 seeds of 200 | 40,957 statements with those that reset the tables, no difference. Earlier runs found two errors in the generated SQL, and no wrong row |
-| 28 of PostgreSQL's regression files for queries and writes | Three valid statements had wrong rows (a conjunction or two equal targets as keys of grouping sets; `DISTINCT ON` before a set-returning function). All are fixed or refused. The other differences were ties, printed definitions, error codes, and statements that only PostgreSQL refuses |
+| 28 of PostgreSQL's regression files for queries and writes | Three valid statements had wrong rows (a conjunction or two equal targets as keys of grouping sets; `DISTINCT ON` before a set-returning function). All are fixed or refused. The other differences were ties, the order of evaluation, printed definitions, error codes, and statements that only PostgreSQL refuses |
 
 `Session.Run` with parameters, in µs, one run of `BenchmarkPointStatements` before the bindings lost their allocations:
 

@@ -18,7 +18,7 @@ None but the last was built; the others fell to the cases given.
 | SQLite's triggers queue the rows for `AFTER` triggers | It sees cascades, but puts triggers into SQLite's schema, and does nothing for `BEFORE` |
 | Compute the rows, then write each between its triggers | Chosen. It has PostgreSQL's order, and also tells an inserted row from an updated one, for `xmax = 0` and `old` |
 
-`ON DELETE` actions that reach a trigger run as statements before the parent's deletion. The PL/pgSQL parser is our own, 450 lines on
+`ON DELETE` actions that reach a trigger run as statements before the parent's deletion. The PL/pgSQL parser is our own, 575 lines on
 the tokens of `scan`: the library's returns only JSON, and types variables without a catalog.
 
 An exception block sets its savepoint at its first write, so a function that only reads still runs on a follower. `WHEN OTHERS` does not
@@ -28,13 +28,13 @@ catch 0A000, since the handler would turn a refusal into a result that PostgreSQ
 
 Single runs through psql on 3 cores of a busy machine, in ms:
 
-| Work | PostgreSQL 18 | Every expression in SQLite | Simple expressions in Go |
-|---|---|---|---|
-| Insert 200,000 rows with a `BEFORE` trigger | 640 | 4,197 | 3,038 |
-| Update them | 1,395 | 4,056 | 3,277 |
-| Call a function for 200,000 rows | 123 | 2,172 | 1,104 |
-| 200,000 passes of a loop with an addition | 12 | 554 | 171 |
-| 50,000 inserts in a loop | 370 | 945 | 611 |
+| Work | PostgreSQL 18 | Every expression in SQLite | Simple expressions in Go | Smaller frames, and `RETURNING` only if needed |
+|---|---|---|---|---|
+| Insert 200,000 rows with a `BEFORE` trigger | 640 | 4,197 | 3,038 | 2,234 |
+| Update them | 1,395 | 4,056 | 3,277 | 2,513 |
+| Call a function for 200,000 rows | 123 | 2,172 | 1,104 | 454 |
+| 200,000 passes of a loop with an addition | 12 | 554 | 171 | 72 |
+| 50,000 inserts in a loop | 370 | 945 | 611 | 369 |
 
 ## Remaining
 

@@ -28,7 +28,8 @@ type RowWrite struct {
 	// TriggeredKeys holds the foreign keys whose actions fire triggers when a row is deleted or updated.
 	TriggeredKeys []catalog.TableConstraint
 
-	// SelectSQL and DeleteSQL take a rowid, and InsertSQL the values of Columns. Each returns a stored row, or none.
+	// SelectSQL and DeleteSQL take a rowid, and InsertSQL the values of Columns. SelectSQL returns the stored row.
+	// InsertSQL and FormatUpdate return it only if its rowid or its generated columns are needed, since that is slow.
 	SelectSQL, InsertSQL, DeleteSQL string
 	// FindConflict is set for ON CONFLICT DO UPDATE. It reads the proposed stored row from Inputs.Row, and returns the
 	// rowid of the conflicting one, whether to update it, and the values of UpdatedColumns.
@@ -79,8 +80,11 @@ func isLockerColumn(column ir.Column) bool { return column.Number == ir.LockerNu
 func lowerRowWrite(p *planner, write *ir.Write, w *RowWrite, options stagingOptions) buffer {
 	table, width := w.Table, 1+len(w.Table.Columns)
 	storedRow := joinList(append([]string{"rowid"}, listStoredValues(table, table.GetSource())...))
-	w.SelectSQL, w.returning = "SELECT "+storedRow+" FROM "+table.GetSource()+" WHERE rowid = ?1", " RETURNING "+storedRow
-	w.DeleteSQL, w.HasOutput = "DELETE FROM "+table.GetSource()+" WHERE rowid = ?1"+w.returning, write.Returning != nil || options.keepsFormerRows
+	w.HasOutput = write.Returning != nil || options.keepsFormerRows
+	if w.HasOutput || mayUpdateTwice(write) || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) {
+		w.returning = " RETURNING " + storedRow
+	}
+	w.SelectSQL, w.DeleteSQL = "SELECT "+storedRow+" FROM "+table.GetSource()+" WHERE rowid = ?1", "DELETE FROM "+table.GetSource()+" WHERE rowid = ?1"
 	carried := collectOperands(nil, write.Returning, matchSources(ir.ListSources(write.From...)...))
 	if write.Verb == ir.Insert {
 		planRowInsert(p, write, w)

@@ -39,7 +39,7 @@ func (r *Runner) newFrame(routine *compiledRoutine, table catalog.OID) *frame {
 	if routine.Language == catalog.LanguageSQL {
 		found.name = ""
 	}
-	return &frame{runner: r, routine: routine, table: table, variables: append(make(variableStack, 0, 16), found)}
+	return &frame{runner: r, routine: routine, table: table, variables: append(make(variableStack, 0, 4), found)}
 }
 
 func (f *frame) setFound(isFound bool) { f.variables[foundIndex].value = types.NewBool(isFound) }

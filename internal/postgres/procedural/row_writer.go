@@ -135,13 +135,19 @@ func (w *rowWriter) queueAfter(triggers []*catalog.Trigger, event catalog.Trigge
 	return nil
 }
 
-// queryRow returns a copy of the only row of sql, or nil.
-func (w *rowWriter) queryRow(sql string, arguments ...query.Value) (row []query.Value, err error) {
-	_, err = w.Host.RunSQL(sql, arguments, false, func(values []query.Value) error {
+// queryRow returns a copy of the only row of sql. Without one it returns written if sql has changed a row, or else nil.
+func (w *rowWriter) queryRow(sql string, written []query.Value, arguments ...query.Value) (row []query.Value, err error) {
+	changedRowCount, err := w.Host.RunSQL(sql, arguments, false, func(values []query.Value) error {
 		row = copyRow(values)
 		return nil
 	})
-	return row, err
+	switch {
+	case err != nil:
+		return nil, err
+	case row == nil && changedRowCount > 0:
+		return written, nil
+	}
+	return row, nil
 }
 
 // writeRow returns the stored rows before and after the write. Both are nil if nothing has changed.
@@ -167,7 +173,7 @@ func (w *rowWriter) insertRow(values []query.Value) (former, current []query.Val
 	for position, number := range w.Columns {
 		values[position] = proposed[number]
 	}
-	current, err = w.queryRow(w.InsertSQL, values[:len(w.Columns)]...)
+	current, err = w.queryRow(w.InsertSQL, proposed, values[:len(w.Columns)]...)
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -207,7 +213,7 @@ func areIdentical(left, right query.Value) bool {
 }
 
 func (w *rowWriter) updateRow(triggers []*catalog.Trigger, rowid query.Value, assigned []int, values []query.Value) (former, current []query.Value, err error) {
-	if former, err = w.queryRow(w.SelectSQL, rowid); former == nil {
+	if former, err = w.queryRow(w.SelectSQL, nil, rowid); former == nil {
 		return nil, nil, err
 	}
 	proposed := w.fillRow(former)
@@ -229,7 +235,7 @@ func (w *rowWriter) updateRow(triggers []*catalog.Trigger, rowid query.Value, as
 			return nil, nil, query.NewSQLError(sqlstate.FeatureNotSupported, `an ON UPDATE action of foreign key "%s" that fires triggers is not supported`, key.Name)
 		}
 	}
-	if current, err = w.queryRow(w.FormatUpdate(numbers), arguments...); current == nil {
+	if current, err = w.queryRow(w.FormatUpdate(numbers), proposed, arguments...); current == nil {
 		return nil, nil, err
 	}
 	return former, current, w.queueAfter(triggers, catalog.EventUpdate, former, current)
@@ -240,7 +246,7 @@ func (w *rowWriter) deleteRow(rowid query.Value) (former []query.Value, err erro
 	if slices.Contains(w.deletions, key) { // The row references itself, directly or not.
 		return nil, nil
 	}
-	if former, err = w.queryRow(w.SelectSQL, rowid); former == nil {
+	if former, err = w.queryRow(w.SelectSQL, nil, rowid); former == nil {
 		return nil, err
 	}
 	if former, err = w.fireBefore(w.Triggers, catalog.EventDelete, former, nil); former == nil {
@@ -256,7 +262,7 @@ func (w *rowWriter) deleteRow(rowid query.Value) (former []query.Value, err erro
 	if w.deletions = w.deletions[:len(w.deletions)-1]; err != nil {
 		return nil, err
 	}
-	if former, err = w.queryRow(w.DeleteSQL, rowid); former == nil {
+	if former, err = w.queryRow(w.DeleteSQL, former, rowid); former == nil {
 		return nil, err
 	}
 	return former, w.queueAfter(w.Triggers, catalog.EventDelete, former, nil)
