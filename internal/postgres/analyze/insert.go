@@ -40,7 +40,7 @@ func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 		write.InsertedColumns = append(write.InsertedColumns, column.Number-1)
 		write.Rows.Columns = append(write.Rows.Columns, write.Target.Columns[column.Number-1])
 	}
-	target := s.addSource(write.Target)
+	target := addTarget(s, write.Target)
 	if node.OnConflictClause != nil {
 		write.OnConflict = analyzeOnConflict(s, write.Target, node.OnConflictClause)
 	}
@@ -51,7 +51,7 @@ func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 func newRowBuilder(s *scope, target *ir.Source, node *ast.InsertStmt) *rowBuilder {
 	b := &rowBuilder{scope: s, target: target, hasExplicitList: node.Cols != nil, override: node.Override}
 	b.stored = slices.DeleteFunc(target.Relation.ListColumns(), func(column *catalog.Column) bool { return column.Generated != nil })
-	if b.defaults = make([]ir.Expr, len(b.stored)); !b.hasExplicitList {
+	if b.defaults = make([]ir.Expr, len(b.stored)); !b.hasExplicitList && s.view == nil {
 		b.listed = target.Relation.ListColumns()
 	}
 	for _, item := range node.Cols {
@@ -68,6 +68,13 @@ func newRowBuilder(s *scope, target *ir.Source, node *ast.InsertStmt) *rowBuilde
 }
 
 func (b *rowBuilder) checkValueCount(count int) {
+	for view := b.scope.view; view != nil && !b.hasExplicitList && len(b.listed) < min(count, len(view.columns)); {
+		column := view.getTableColumn(len(b.listed))
+		if slices.Contains(b.listed, column) {
+			fail(sqlstate.SyntaxError, `multiple assignments to same column "%s"`, column.Name)
+		}
+		b.listed = append(b.listed, column)
+	}
 	if count > len(b.listed) {
 		fail(sqlstate.SyntaxError, "INSERT has more expressions than target columns")
 	}
@@ -155,6 +162,9 @@ func analyzeOnConflict(s *scope, target *ir.Source, node *ast.OnConflictClause) 
 		}
 	}
 	if updates {
+		if s.view != nil {
+			refuseFeature("ON CONFLICT DO UPDATE on a view")
+		}
 		conflict.Excluded = newTableSource(s, target.Relation)
 		conflict.Excluded.Name, conflict.Excluded.HasAlias = "excluded", true
 		items := s.items

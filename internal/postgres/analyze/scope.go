@@ -25,8 +25,9 @@ type scope struct {
 	sources      []*ir.Source
 	commonTables []*commonTableEntry
 	windows      map[string]*ir.Window
-	// selection is nil in a write.
+	// selection is nil in a write, and view is set if that names a view.
 	selection *ir.Select
+	view      *writtenView
 }
 
 func (s *scope) newChild() *scope { return &scope{analysis: s.analysis, parent: s} }

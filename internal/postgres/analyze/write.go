@@ -40,14 +40,22 @@ func analyzeWrite(parent *scope, node *ast.Node) *ir.Write {
 	return write
 }
 
+// resolveTarget returns the table. For a view it also sets s.view.
 func resolveTarget(s *scope, node *ast.RangeVar) *ir.Source {
 	switch relation := resolveRelation(s, node); {
 	case relation.Kind == catalog.KindSequence:
 		fail(sqlstate.WrongObjectType, `cannot change sequence "%s"`, relation.Name)
 	case relation.IsSystem():
 		refuseFeature(`changing the system catalog "%s"`, relation.Name)
+	case relation.Query != nil:
+		if s.view = resolveWrittenView(s, relation); node.Alias != nil {
+			if s.view.name = node.Alias.Aliasname; node.Alias.Colnames != nil {
+				refuseFeature("changing a view that renames the columns of another view")
+			}
+		}
+		return s.view.table
 	case relation.Kind != catalog.KindTable:
-		refuseFeature(`changing the rows of view "%s"`, relation.Name)
+		refuseFeature(`changing the rows of "%s"`, relation.Name)
 	default:
 		return applyAlias(newTableSource(s, relation), node.Alias)
 	}
@@ -55,11 +63,14 @@ func resolveTarget(s *scope, node *ast.RangeVar) *ir.Source {
 }
 
 func analyzeSearch(s *scope, write *ir.Write, from []*ast.Node, where *ast.Node) {
-	target := s.addSource(write.Target)
+	target := addTarget(s, write.Target)
 	target.forbidsLateral = true
 	write.From = analyzeFromClause(s, from)
 	target.forbidsLateral = false
 	write.Where = analyzeCondition(s, clause{name: "WHERE"}, where)
+	if filters := s.view.listFilters(); filters != nil {
+		write.Where = newLogical(ir.And, slices.Concat(filters, ir.SplitConjunction(write.Where))...)
+	}
 }
 
 func analyzeReturning(s *scope, write *ir.Write, node *ast.ReturningClause) {
@@ -71,6 +82,9 @@ func analyzeReturning(s *scope, write *ir.Write, node *ast.ReturningClause) {
 	newItem := &namespaceItem{source: write.Target, needsQualifier: true}
 	if write.Verb == ir.Delete {
 		oldItem.source, newItem.unsupportedFeature = write.Target, "the new row in RETURNING of a DELETE"
+	}
+	if s.view != nil {
+		oldItem.unsupportedFeature, newItem.unsupportedFeature = "the old row of a view", "the new row of a view"
 	}
 	items := s.items
 	for _, item := range node.Options {
@@ -96,15 +110,6 @@ func analyzeReturning(s *scope, write *ir.Write, node *ast.ReturningClause) {
 	if s.items = items; ir.GetUsage(write.Returning...).References(former) {
 		write.Former = former
 	}
-}
-
-func findTargetColumn(s *scope, relation *catalog.Relation, node *ast.ResTarget) *catalog.Column {
-	s.location = node.Location
-	column := relation.FindColumn(node.Name)
-	if column == nil {
-		fail(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, node.Name, relation.Name)
-	}
-	return column
 }
 
 func buildDefault(s *scope, column *catalog.Column) ir.Expr {

@@ -1,0 +1,88 @@
+package analyze
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/sql/sqlstate"
+)
+
+// writtenView is a view that is the target of a write, which goes to its one table.
+type writtenView struct {
+	name  string
+	table *ir.Source
+	// columns and filters are expressions over table.
+	columns []namedExpr
+	filters []ir.Expr
+}
+
+// resolveWrittenView fails unless view is automatically updatable.
+func resolveWrittenView(s *scope, view *catalog.Relation) *writtenView {
+	node := parseQuery(view.Query.SQL)
+	if len(node.FromClause) != 1 || node.FromClause[0].GetRangeVar() == nil || node.WithClause != nil || node.DistinctClause != nil ||
+		node.GroupClause != nil || node.HavingClause != nil || node.LimitCount != nil || node.LimitOffset != nil {
+		failNotUpdatable(view)
+	}
+	inner := s.newStoredScope(view.Query).newChild()
+	written := &writtenView{name: view.Name, table: resolveTarget(inner, node.FromClause[0].GetRangeVar())}
+	addTarget(inner, written.table)
+	inner.selection = &ir.Select{}
+	analyzeWindowClause(inner, node.WindowClause)
+	targets, _ := analyzeTargets(inner, newOutputClause("SELECT"), node.TargetList)
+	if inner.selection.IsGrouped || inner.selection.HasWindows || inner.selection.HasSetFunctions {
+		failNotUpdatable(view)
+	}
+	for index, column := range view.Columns {
+		written.columns = append(written.columns, namedExpr{column.Name, resolveUnknown(inner, targets[index])})
+	}
+	written.filters = slices.Concat(inner.view.listFilters(), ir.SplitConjunction(analyzeCondition(inner, clause{name: "WHERE"}, node.WhereClause)))
+	return written
+}
+
+func failNotUpdatable(view *catalog.Relation) {
+	fail(sqlstate.ObjectNotInPrerequisiteState, `cannot change view "%s", which is not automatically updatable`, view.Name)
+}
+
+// listFilters accepts a nil view.
+func (v *writtenView) listFilters() []ir.Expr {
+	if v == nil {
+		return nil
+	}
+	return v.filters
+}
+
+// addTarget makes the columns of the table or view that s writes visible.
+func addTarget(s *scope, table *ir.Source) *namespaceItem {
+	item := s.addSource(table)
+	if s.view != nil {
+		item.name, item.source, item.joinColumns = s.view.name, nil, s.view.columns
+	}
+	return item
+}
+
+// getTableColumn returns the column of the table for that of v with the given index.
+func (v *writtenView) getTableColumn(index int) *catalog.Column {
+	reference, isReference := v.columns[index].expr.(*ir.ColumnRef)
+	if !isReference || reference.Index >= len(v.table.Relation.Columns) {
+		fail(sqlstate.FeatureNotSupported, `cannot write column "%s" of view "%s", which is not a column of its table`, v.columns[index].name, v.name)
+	}
+	return &v.table.Relation.Columns[reference.Index]
+}
+
+func findTargetColumn(s *scope, table *catalog.Relation, node *ast.ResTarget) *catalog.Column {
+	s.location = node.Location
+	column, relationName := table.FindColumn(node.Name), table.Name
+	if v := s.view; v != nil {
+		if index := slices.IndexFunc(v.columns, func(c namedExpr) bool { return c.name == node.Name }); index >= 0 {
+			return v.getTableColumn(index)
+		}
+		column, relationName = nil, v.name
+	}
+	if column == nil {
+		fail(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, node.Name, relationName)
+	}
+	return column
+}

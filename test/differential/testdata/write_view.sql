@@ -1,0 +1,18 @@
+CREATE TABLE items (id serial PRIMARY KEY, name text, stock integer DEFAULT 5, is_deleted boolean DEFAULT false);
+CREATE VIEW current_items (key, title, stock, twice) AS SELECT id, name, stock, stock * 2, (SELECT count(*) FROM items o WHERE o.id < i.id) AS rank FROM items i WHERE NOT is_deleted;
+CREATE VIEW stocked AS SELECT title, key, stock FROM current_items WHERE stock > 0;
+CREATE VIEW totals AS SELECT sum(stock) AS stock FROM items;
+INSERT INTO items (name, is_deleted) VALUES ('hidden', true);
+INSERT INTO current_items (title) VALUES ('a'), ('b') RETURNING *;
+INSERT INTO current_items VALUES (10, 'c');
+INSERT INTO stocked SELECT 'd', 11, 0;
+INSERT INTO stocked VALUES ('e', 11) ON CONFLICT (key) DO NOTHING;
+INSERT INTO current_items VALUES (12, 'f', 1, 2);
+INSERT INTO current_items (name) VALUES ('g');
+UPDATE current_items SET stock = twice + rank RETURNING current_items.*;
+UPDATE stocked s SET title = s.title || v.suffix FROM (VALUES (10, 'x'), (1, 'y')) v (key, suffix) WHERE v.key = s.key RETURNING title, suffix;
+UPDATE current_items SET twice = 1;
+UPDATE current_items SET stock = 1 WHERE is_deleted;
+UPDATE totals SET stock = 1;
+DELETE FROM stocked WHERE key < 3 RETURNING key;
+SELECT * FROM items ORDER BY id;
