@@ -41,6 +41,13 @@ type boundPlan struct {
 	literals []scan.Literal
 }
 
+func (p *compiledPlan) listParameterTypes() (oids []uint32) {
+	for _, parameterType := range p.ParameterTypes {
+		oids = append(oids, parameterType.OID)
+	}
+	return oids
+}
+
 func (p *compiledPlan) acceptsLiterals(literals []scan.Literal) bool {
 	for position, index := range p.PinnedLiterals {
 		if literals[index].Text != p.pinnedTexts[position] {

@@ -162,14 +162,12 @@ func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.
 		return nil, err
 	case node.GetCopyStmt() != nil && e.names.scope.Database != nil:
 		return e.describeCopy(node.GetCopyStmt())
+	case node.GetExplainStmt() != nil && e.names.scope.Database != nil:
+		return e.describeExplain(node.GetExplainStmt())
 	case plan.compiledPlan == nil:
 		return &query.Description{ParameterTypes: slices.Clone(statement.ParameterTypes)}, nil
 	}
-	description := &query.Description{Columns: plan.columns, ReturnsRows: plan.ReturnsRows}
-	for _, parameterType := range plan.ParameterTypes {
-		description.ParameterTypes = append(description.ParameterTypes, parameterType.OID)
-	}
-	return description, nil
+	return &query.Description{Columns: plan.columns, ReturnsRows: plan.ReturnsRows, ParameterTypes: plan.listParameterTypes()}, nil
 }
 
 // endStatement drops the references to the request.
@@ -224,6 +222,8 @@ func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, erro
 		return query.Outcome{Tag: "COPY", RowsAffected: rowCount}, err
 	case *ast.Node_ConstraintsSetStmt:
 		return query.Outcome{Tag: "SET CONSTRAINTS"}, e.setConstraints(statement.ConstraintsSetStmt)
+	case *ast.Node_ExplainStmt:
+		return query.Outcome{Tag: "EXPLAIN"}, e.runExplain(statement.ExplainStmt, results)
 	case *ast.Node_DoStmt:
 		return query.Outcome{Tag: "DO"}, e.runBlock(statement.DoStmt)
 	case *ast.Node_LockStmt:

@@ -16,6 +16,7 @@ const (
 	// A register without any of registerTypeFlags has not been assigned.
 	registerFlagsOffset, registerTypeFlags = 16, 0x3f
 	p3Offset                               = 12
+	opcodeNoConflict                       = 26
 )
 
 // FailedRowObserver receives the row at which a constraint stops a statement.
@@ -51,11 +52,17 @@ func (i *imports) Xgo_log(_, code, message int32) {
 		return
 	}
 	program, end := i.getProgram(watch.statement.handle)
-	insert := i.findInstruction(program+instructionBytes*int32(position), end, opcodeInsert)
-	for insert < end && m.bytes[insert+p4TypeOffset] != operandTable {
-		insert = i.findInstruction(insert+instructionBytes, end, opcodeInsert)
+	failed := program + instructionBytes*int32(position)
+	// An upsert's checks of the new row end directly after its first search for a conflict. Their Insert follows that of DO UPDATE.
+	previous := failed - instructionBytes
+	precedesConflicts := min(i.findInstruction(program, previous, opcodeNoConflict), i.findInstruction(program, previous, opcodeNotExists)) >= previous
+	insert := end
+	for address := failed; address < end && (insert == end || precedesConflicts); address += instructionBytes {
+		if m.bytes[address] == opcodeInsert && m.bytes[address+p4TypeOffset] == operandTable {
+			insert = address
+		}
 	}
-	if insert >= end {
+	if insert == end {
 		return
 	}
 	// The columns follow the register of the rowid.

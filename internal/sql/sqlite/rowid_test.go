@@ -9,12 +9,12 @@ import (
 
 func TestProgramLayoutMatchesExplain(t *testing.T) {
 	conn, _ := openTestConn(t)
-	require.NoError(t, conn.Execute("CREATE TABLE item (id INTEGER PRIMARY KEY, content)"))
+	require.NoError(t, conn.Execute("CREATE TABLE item (id INTEGER PRIMARY KEY, content UNIQUE)"))
 	statement, err := conn.Prepare("EXPLAIN INSERT INTO item VALUES (?, randomblob('1'))")
 	require.NoError(t, err)
 	// The values are the opcode and the type of P4.
 	unseen := map[string][2]byte{
-		"Init": {opcodeInit}, "Goto": {opcodeGoto}, "NotExists": {opcodeNotExists}, "NewRowid": {opcodeNewRowid},
+		"Init": {opcodeInit}, "Goto": {opcodeGoto}, "NotExists": {opcodeNotExists}, "NewRowid": {opcodeNewRowid}, "NoConflict": {opcodeNoConflict, 0xfd},
 		"Function": {opcodeFunction, operandContext}, "Insert": {opcodeInsert, operandTable}, "String8": {118, operandDynamic},
 	}
 	m := &conn.memory

@@ -130,3 +130,13 @@ ALTER TABLE truck ENABLE TRIGGER ALL;
 INSERT INTO truck VALUES (4, 99);
 -- refused
 UPDATE ranking SET rank = 3 - rank;
+create table upserted(id int primary key, v int not null check (v>0), w int unique, x int unique);
+insert into upserted values (1,1,1,1),(2,2,2,2);
+insert into upserted values (1,-1,1,1) on conflict (id) do update set v=2;
+insert into upserted values (1,3,1,1),(7,null,1,1) on conflict (id) do update set v=2;
+insert into upserted values (9,3,1,9) on conflict (w) do update set v=-2;
+insert into upserted values (9,3,1,9) on conflict (w) do update set x=2;
+insert into upserted values (9,3,9,1) on conflict (w) do update set x=2;
+insert into upserted values (1,3,9,9) on conflict (w) do update set x=2;
+insert into upserted values (9,3,9,1) on conflict (id) do update set x=2;
+insert into upserted values (1,3,9,9) on conflict (id) do update set v=null;

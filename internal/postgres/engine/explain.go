@@ -1,0 +1,200 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+var (
+	aliasDefinition = regexp.MustCompile(`(` + catalog.StoragePrefix + `\d+) AS (t\d+)`)
+	lockingClause   = regexp.MustCompile(` FOR [A-Z ]+ OF t\d+[ ,\w]*$`)
+	generatedName   = regexp.MustCompile(`\b(` + catalog.StoragePrefix + `\d+|t\d+|c\d+|rowid)\b`)
+
+	// ignoredExplainOptions add estimates and counters that SQLite does not have.
+	ignoredExplainOptions = []string{"buffers", "costs", "generic_plan", "memory", "serialize", "settings", "summary", "timing", "verbose", "wal"}
+)
+
+// planNode is one line of SQLite's EXPLAIN QUERY PLAN, or a group of them.
+type planNode struct {
+	Description string      `json:"Node Type"`
+	Children    []*planNode `json:"Plans,omitempty"`
+}
+
+func (n *planNode) addChild(description string) *planNode {
+	child := &planNode{Description: description}
+	n.Children = append(n.Children, child)
+	return child
+}
+
+func (n *planNode) appendLines(lines []string, depth int) []string {
+	line := n.Description
+	if depth > 0 {
+		line = strings.Repeat("      ", depth-1) + "  ->  " + line
+	}
+	lines = append(lines, line)
+	for _, child := range n.Children {
+		lines = child.appendLines(lines, depth+1)
+	}
+	return lines
+}
+
+// explanation is a compiled EXPLAIN.
+type explanation struct {
+	plan                  *compiledPlan
+	runsStatement, isJSON bool
+}
+
+func (x *explanation) listColumns() []query.Column {
+	dataType := types.Text
+	if x.isJSON {
+		dataType = types.JSON
+	}
+	return []query.Column{describeColumn(ir.Column{Name: "QUERY PLAN", Typed: ir.NewTyped(dataType)})}
+}
+
+func (e *Executor) compileExplain(statement *ast.ExplainStmt) (compiled explanation, err error) {
+	for _, node := range statement.Options {
+		option := node.GetDefElem()
+		value := strings.ToLower(option.Arg.GetString_().GetSval())
+		if number := option.Arg.GetInteger(); number != nil {
+			value = strconv.Itoa(int(number.Ival))
+		}
+		switch {
+		case option.Defname == "analyze":
+			compiled.runsStatement = slices.Contains([]string{"", "true", "on", "1"}, value)
+			if !compiled.runsStatement && !slices.Contains([]string{"false", "off", "0"}, value) {
+				return compiled, query.NewSQLError(sqlstate.SyntaxError, "analyze requires a Boolean value")
+			}
+		case option.Defname == "format":
+			if compiled.isJSON = value == "json"; !compiled.isJSON && value != "text" {
+				return compiled, query.NewSQLError(sqlstate.FeatureNotSupported, `the EXPLAIN format "%s" is not supported`, value)
+			}
+		case !slices.Contains(ignoredExplainOptions, option.Defname):
+			return compiled, query.NewSQLError(sqlstate.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname)
+		}
+	}
+	if !isPlanned(statement.Query) {
+		return compiled, query.NewSQLError(sqlstate.FeatureNotSupported, "EXPLAIN supports only SELECT, INSERT, UPDATE and DELETE")
+	}
+	compiled.plan, err = e.compileNode(statement.Query, e.statement.SQL, nil)
+	return compiled, err
+}
+
+func (e *Executor) describeExplain(statement *ast.ExplainStmt) (*query.Description, error) {
+	compiled, err := e.compileExplain(statement)
+	if err != nil {
+		return nil, err
+	}
+	return &query.Description{Columns: compiled.listColumns(), ReturnsRows: true, ParameterTypes: compiled.plan.listParameterTypes()}, nil
+}
+
+func (e *Executor) runExplain(statement *ast.ExplainStmt, results query.ResultWriter) error {
+	compiled, err := e.compileExplain(statement)
+	if err != nil {
+		return err
+	}
+	root := &planNode{Description: compiled.plan.Verb}
+	for index := range compiled.plan.Steps {
+		parent := root
+		if len(compiled.plan.Steps) > 1 {
+			parent = root.addChild(fmt.Sprint("PHASE ", index+1))
+		}
+		if err := e.addStepNodes(parent, &compiled.plan.Steps[index]); err != nil {
+			return err
+		}
+	}
+	if compiled.runsStatement { // The result has no time, because a transaction may repeat the statement and compare its rows.
+		var counter rowCounter
+		changedRowCount, err := e.runPlan(boundPlan{compiledPlan: compiled.plan}, &counter)
+		if err != nil {
+			return err
+		}
+		root.Description += fmt.Sprintf(" (actual rows=%d)", max(changedRowCount, int64(counter)))
+	}
+	lines := root.appendLines(nil, 0)
+	if compiled.isJSON {
+		var text strings.Builder
+		encoder := json.NewEncoder(&text)
+		encoder.SetEscapeHTML(false)
+		encoder.SetIndent("", "  ")
+		if err := encoder.Encode([]map[string]*planNode{{"Plan": root}}); err != nil {
+			return err
+		}
+		lines = []string{strings.TrimSpace(text.String())}
+	}
+	err = results.BeginRows(compiled.listColumns())
+	for index := 0; index < len(lines) && err == nil; index++ {
+		err = results.WriteRow([]query.Value{query.NewText(lines[index])})
+	}
+	if err != nil {
+		return DeliveryError{err}
+	}
+	return nil
+}
+
+func (e *Executor) addStepNodes(parent *planNode, step *lower.Step) error {
+	if step.Action != nil {
+		parent.addChild("RUN FUNCTION OR TRIGGERS")
+		return nil
+	}
+	storageNames := map[string]string{}
+	for _, match := range aliasDefinition.FindAllStringSubmatch(step.SQL, -1) {
+		storageNames[match[2]] = match[1]
+	}
+	nodes := map[int64]*planNode{0: parent}
+	return e.connection.ForEachRow("EXPLAIN QUERY PLAN "+lockingClause.ReplaceAllString(step.SQL, ""), nil, func(row []query.Value) error {
+		nodes[row[0].Integer()] = nodes[row[1].Integer()].addChild(e.replaceGeneratedNames(string(row[3].Bytes()), storageNames))
+		return nil
+	})
+}
+
+// replaceGeneratedNames gives the tables, indexes and columns in line their names. storageNames is keyed by alias.
+func (e *Executor) replaceGeneratedNames(line string, storageNames map[string]string) string {
+	var table *catalog.Relation
+	return generatedName.ReplaceAllStringFunc(line, func(name string) string {
+		if relation := e.findStorage(cmp.Or(storageNames[name], name)); relation != nil {
+			table = cmp.Or(table, relation)
+			return types.QuoteIdentifier(relation.Name)
+		}
+		if table == nil {
+			return name
+		}
+		number, _ := strconv.Atoi(strings.TrimPrefix(name, "c"))
+		if name == "rowid" {
+			number = table.RowidColumn
+		}
+		if number < 1 || number > len(table.Columns) {
+			return name
+		}
+		return types.QuoteIdentifier(table.GetColumn(number).Name)
+	})
+}
+
+// rowCounter is a query.ResultWriter that discards the rows.
+type rowCounter int64
+
+// BeginRows implements query.ResultWriter.
+func (*rowCounter) BeginRows([]query.Column) error { return nil }
+
+// WriteRow implements query.ResultWriter.
+func (c *rowCounter) WriteRow([]query.Value) error {
+	*c++
+	return nil
+}
+
+// EndStatement implements query.ResultWriter.
+func (*rowCounter) EndStatement(query.Outcome) error { return nil }
