@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -40,6 +41,8 @@ type StoredPage struct {
 	Hash Hash
 	// Record is a full record of the page. It is empty if the page is unwritten or the receiver has it.
 	Record []byte
+	// IsLost says that no member has the content with Hash. Record is then empty.
+	IsLost bool
 }
 
 // Decode writes the content of a page that has a record to destination, and verifies its hash.
@@ -74,6 +77,9 @@ const sparseGroupPages = GroupSize / 4
 
 // Export is a pinned checkpoint or version. It is safe for concurrent use.
 type Export struct {
+	// ListsLostPages makes ReadGroup report a page whose error wraps ErrPageLost as StoredPage.IsLost, and continue.
+	ListsLostPages bool
+
 	store  *Store
 	source checkpoint // The table lacks changedKeys, and its pages beyond baseLimits were truncated.
 	// version is nil in the export of a checkpoint.
@@ -112,7 +118,7 @@ func (v *Version) OpenExport() *Export {
 		s.mutex.Unlock()
 		if isComplete {
 			slices.Sort(changedKeys)
-			return &Export{s, checkpoint{v.Description(), base}, v, baseLimits, changedKeys}
+			return &Export{store: s, source: checkpoint{v.Description(), base}, version: v, baseLimits: baseLimits, changedKeys: changedKeys}
 		}
 		s.unpinTable(base)
 	}
@@ -152,9 +158,11 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 		default:
 			err := reader.readBlock(e.source.table, stored, block[:])
 			if err != nil && !e.store.copySubstitute(stored, block[:]) {
-				return e.store.reportCorruption(fmt.Errorf("export %v: %w", key, e.store.markPageLoss(key, err)))
-			}
-			if page.Record = reader.record; stored.isDelta() || err != nil {
+				err = e.store.reportCorruption(fmt.Errorf("export %v: %w", key, e.store.markPageLoss(key, err)))
+				if page.IsLost = e.ListsLostPages && errors.Is(err, ErrPageLost); !page.IsLost {
+					return err
+				}
+			} else if page.Record = reader.record; stored.isDelta() || err != nil {
 				page.Record = encoder.records.encodeRecord(block[:])
 			}
 		}

@@ -5,6 +5,12 @@ import (
 	"slices"
 )
 
+// lostPageRecord takes the place of a page that no member can read. No block has a record this short, so every read
+// fails as it does on the source, and the table keeps the hash by which the page may yet be found.
+var lostPageRecord = []byte{0xff}
+
+func (e entry) isLostPage() bool { return !e.isDelta() && e.length() == int64(len(lostPageRecord)) }
+
 // IncomingGroup is a group whose local pages have been verified.
 type IncomingGroup struct {
 	Group
@@ -67,7 +73,9 @@ func (g *IncomingGroup) verifyLocalPages(source *table, candidates []entry) {
 func (g *IncomingGroup) LocalHashes() []Hash {
 	hashes := make([]Hash, g.PageCount)
 	for position := range hashes {
-		hashes[position] = g.localEntries[position].hash
+		if local := g.localEntries[position]; !local.isLostPage() { // This pass's source may have it.
+			hashes[position] = local.hash
+		}
 	}
 	return hashes
 }
@@ -84,6 +92,10 @@ func (g *IncomingGroup) SetPages(pages []StoredPage) error {
 	defer blockPool.Put(block)
 	var work yielder
 	for position, page := range pages {
+		if page.IsLost {
+			pages[position].Record = lostPageRecord
+			continue
+		}
 		if len(page.Record) == 0 && (page.Hash == 0 || page.Hash == g.localEntries[position].hash) {
 			continue
 		}

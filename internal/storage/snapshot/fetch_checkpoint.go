@@ -84,7 +84,7 @@ func (r *receiver) startCheckpointStages(p pipeline, peer *stream, pageCounts pa
 	return startParallelStage(p, answered, storeWorkerCount, func(group *answeredGroup) (_ *answeredGroup, err error) {
 		defer group.reply.release()
 		group.byteCount = int64(len(group.reply.content))
-		if group.recordCount, err = verifyPages(group.IncomingGroup, group.reply); err != nil {
+		if group.recordCount, err = verifyPages(group.IncomingGroup, group.reply, false); err != nil {
 			return nil, err
 		}
 		return group, r.importer.StoreGroup(group.IncomingGroup)

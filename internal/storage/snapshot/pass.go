@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxRepeatedCount = 4
 	minOverdueAge    = 20 * time.Millisecond
 )
+
+var errLostPage = errors.New("the source has lost a page")
 
 // pass is the queue of one pass over all groups.
 type pass struct {
@@ -39,6 +42,8 @@ type task struct {
 	// holders are the sources that have an unanswered request for it. The last one got it at requestTime.
 	holders     []*source
 	requestTime time.Time
+	// incompleteSources have answered that one of its pages is lost.
+	incompleteSources []*source
 	// isClaimed says that an answer is being stored or has been.
 	isClaimed bool
 }
@@ -121,7 +126,7 @@ func (r *receiver) startInspectors(p *pass) (stop func()) {
 func (r *receiver) assignTasks() {
 	p := r.pass
 	for len(p.queue) > 0 && !p.hasEnded {
-		chosen := r.findLeastBusySource()
+		chosen := r.findLeastBusySource(p.queue[0])
 		if chosen == nil {
 			break
 		}
@@ -142,10 +147,19 @@ func (r *receiver) assignTasks() {
 	}
 }
 
-// findLeastBusySource returns nil if no source may take a group now.
-func (r *receiver) findLeastBusySource() (chosen *source) {
-	usesReserve := !r.limiter.isReceiverBusy() || !slices.ContainsFunc(r.sources, func(s *source) bool { return !s.IsReserve })
+// hasUntriedSource reports whether a source other than excluded may have the pages of t that others have lost.
+func (r *receiver) hasUntriedSource(t *task, excluded *source) bool {
+	return t.pass.onlySource == nil && slices.ContainsFunc(r.sources, func(s *source) bool { return s != excluded && !slices.Contains(t.incompleteSources, s) })
+}
+
+// findLeastBusySource returns nil if no source may take t now.
+func (r *receiver) findLeastBusySource(t *task) (chosen *source) {
+	needsUntriedSource := len(t.incompleteSources) > 0 && r.hasUntriedSource(t, nil)
+	usesReserve := needsUntriedSource || !r.limiter.isReceiverBusy() || !slices.ContainsFunc(r.sources, func(s *source) bool { return !s.IsReserve })
 	for _, candidate := range r.sources {
+		if needsUntriedSource && slices.Contains(t.incompleteSources, candidate) {
+			continue
+		}
 		isEligible := candidate == r.pass.onlySource || r.pass.onlySource == nil && candidate.offer != nil && (usesReserve || !candidate.IsReserve)
 		if isEligible && len(candidate.inFlight) < candidate.window &&
 			(chosen == nil || len(candidate.inFlight)*chosen.window < len(chosen.inFlight)*candidate.window) {
@@ -161,7 +175,8 @@ func (r *receiver) findOverdueTask(idle *source) *task {
 	dueTime := time.Now().Add(-2*idle.latency - minOverdueAge)
 	for _, holder := range r.sources {
 		for _, unanswered := range slices.Backward(holder.inFlight) {
-			if t := unanswered.task; t != nil && t.isNeeded() && t.requestTime.Before(dueTime) && !slices.Contains(t.holders, idle) {
+			if t := unanswered.task; t != nil && t.isNeeded() && t.requestTime.Before(dueTime) &&
+				!slices.Contains(t.holders, idle) && !slices.Contains(t.incompleteSources, idle) {
 				return t
 			}
 		}
@@ -189,8 +204,9 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 	}
 	t.isClaimed = true
 	t.pass.storingCount++
+	acceptsLostPages := !r.hasUntriedSource(t, s)
 	r.workers.Go(func() {
-		recordCount, sourceErr := verifyPages(t.IncomingGroup, reply)
+		recordCount, sourceErr := verifyPages(t.IncomingGroup, reply, acceptsLostPages)
 		var storeErr error
 		if sourceErr == nil {
 			storeErr = r.importer.StoreGroup(t.IncomingGroup)
@@ -198,10 +214,12 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 		releaseReply()
 		r.sendEvent(func() error {
 			t.pass.storingCount--
-			if sourceErr != nil {
+			switch t.isClaimed = sourceErr == nil; {
+			case errors.Is(sourceErr, errLostPage):
+				t.incompleteSources = append(t.incompleteSources, s)
+			case sourceErr != nil:
 				r.removeSource(s, sourceErr)
-				t.isClaimed = false
-			} else if storeErr == nil {
+			case storeErr == nil:
 				t.pass.remainingPages -= int64(t.PageCount)
 				s.storedGroupCount++
 				r.countGroup(t.IncomingGroup, recordCount)
@@ -213,7 +231,7 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 }
 
 // verifyPages gives group the pages of reply, which alias it, and returns the number of their records.
-func verifyPages(group *pagestore.IncomingGroup, reply *message) (recordCount int64, err error) {
+func verifyPages(group *pagestore.IncomingGroup, reply *message, acceptsLostPages bool) (recordCount int64, err error) {
 	if err := decompressPages(reply); err != nil {
 		return 0, err
 	}
@@ -222,6 +240,9 @@ func verifyPages(group *pagestore.IncomingGroup, reply *message) (recordCount in
 		return 0, err
 	}
 	for _, page := range pages {
+		if page.IsLost && !acceptsLostPages {
+			return 0, errLostPage
+		}
 		if len(page.Record) > 0 {
 			recordCount++
 		}

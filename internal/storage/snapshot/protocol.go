@@ -184,7 +184,13 @@ func decodeHashes(payload []byte) (pagestore.Group, []pagestore.Hash, error) {
 	return pagestore.Group{Space: pagestore.Space(space), FirstNumber: uint32(number), PageCount: pageCount}, hashes, reader.Finish()
 }
 
+// lostPageMarker is the record of a page with IsLost. It is too short for any other.
+const lostPageMarker = "\x00"
+
 func appendPage(buffer []byte, page pagestore.StoredPage) []byte {
+	if page.IsLost {
+		page.Record = []byte(lostPageMarker)
+	}
 	return codec.AppendBytes(appendHash(buffer, page.Hash), page.Record)
 }
 
@@ -194,6 +200,9 @@ func decodePages(payload []byte, group pagestore.Group) ([]pagestore.StoredPage,
 	pages := make([]pagestore.StoredPage, group.PageCount)
 	for position := range pages {
 		pages[position] = pagestore.StoredPage{Hash: readHash(&reader), Record: reader.ReadBytes()}
+		if page := &pages[position]; string(page.Record) == lostPageMarker {
+			page.Record, page.IsLost = nil, true
+		}
 	}
 	return pages, reader.Finish()
 }

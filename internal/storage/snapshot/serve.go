@@ -183,6 +183,7 @@ func (s *sender) replaceExport(minimumIndex uint64) chan answer {
 		return future
 	}
 	s.export = &sharedExport{Export: version.OpenExport()}
+	s.export.ListsLostPages = true
 	reply := newMessage(kindOffer)
 	reply.content = appendOffer(reply.content, offer{s.export.Description(), s.options.BytesPerSecond, s.options.Pacer.getThresholds()})
 	future <- answer{message: reply}

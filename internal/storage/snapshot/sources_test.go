@@ -166,6 +166,26 @@ func TestFinalPassSparesAReserveThatIsSlightlyFaster(t *testing.T) {
 	})
 }
 
+func TestLostPageIsAcceptedOnlyIfNoSourceHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intact, disk := newSource(t, pagestore.GroupSize), newSource(t, pagestore.GroupSize).disk
+		require.NoError(t, disk.FlipByte(disk.ListPaths()[0], 100))
+		options := pagestoretest.MakeOptions(disk)
+		options.CheckPageLoss = func(pagestore.PageID) error { return errors.New("no member has the page") }
+		damaged := &testSource{replica: &replica{Store: pagestoretest.OpenStore(t, options)}}
+		holders, links := connectOverLinks(intact, 1)
+		links[0].bytesPerSecond.Store(linkBytesPerSecond / 16)
+		holders[0].isReserve = true
+		measureCopy(t, FetchOptions{}, holders[0], damaged, damaged)
+
+		destination := openReplica(t, memoryfs.New())
+		_, err := fetchFrom(t.Context(), destination, FetchOptions{}, damaged, damaged, &testSource{dialErr: syscall.ECONNREFUSED})
+		require.NoError(t, errors.Join(err, intact.pages.VerifyPage(destination.Writer(), 1, 1)))
+		require.ErrorIs(t, intact.pages.VerifyPage(destination.Writer(), 1, 0), pagestore.ErrCorrupt)
+		requireCopy(t, intact, destination, transfer{}, 1)
+	})
+}
+
 func TestNewSourceJoinsARunningTransfer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sources, links := connectOverLinks(newSource(t, largePageCount), 2)
