@@ -3,11 +3,8 @@ package builtin
 import (
 	"bytes"
 	"crypto/md5"
-	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/base64"
 	"encoding/hex"
-	"hash"
 	"hash/crc32"
 	"math/bits"
 	"slices"
@@ -24,12 +21,10 @@ func (t *table) addByteFunctions() {
 		sum := md5.Sum(a[0].Bytes())
 		return c.returnText(hex.AppendEncode(c.getBuffer(), sum[:]))
 	})
-	for name, create := range map[string]func() hash.Hash{"sha224": sha256.New224, "sha256": sha256.New, "sha384": sha512.New384, "sha512": sha512.New} {
-		t.addScalar(name, func(c *Call, a []Value) (Value, error) {
-			digest := create()
-			digest.Write(a[0].Bytes())
-			return c.returnBytes(query.KindBlob, digest.Sum(c.getBuffer()))
-		})
+	for _, f := range t.matchFunctions("sha224 sha256 sha384 sha512") {
+		f.Scalar = func(_ *Call, a []Value) (Value, error) {
+			return query.NewBlob(computeHash(hashesByName[f.Name](), a[0])), nil
+		}
 	}
 	for name, polynomial := range map[string]uint32{"crc32": crc32.IEEE, "crc32c": crc32.Castagnoli} {
 		t.addScalar(name, func(_ *Call, a []Value) (Value, error) {

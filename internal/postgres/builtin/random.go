@@ -18,8 +18,9 @@ func (c *Call) drawBytes(count int) []byte {
 func (c *Call) drawUint64() uint64 { return binary.LittleEndian.Uint64(c.drawBytes(8)) }
 
 // drawUUID returns a random UUID of the given version.
-func (c *Call) drawUUID(version byte) []byte {
-	uuid := c.drawBytes(16)
+func (c *Call) drawUUID(version byte) []byte { return setUUIDVersion(c.drawBytes(16), version) }
+
+func setUUIDVersion(uuid []byte, version byte) []byte {
 	uuid[6], uuid[8] = version<<4|uuid[6]&15, 0x80|uuid[8]&0x3f
 	return uuid
 }

@@ -317,3 +317,16 @@ func (r *reference) compareCall(t *testing.T, f *Function) {
 	}
 	r.compare(t, fmt.Sprintf("%s%v of %s", f.Name, argumentTypes, formatValues(parameters, nil)), formatValues(expected, expectedError), formatValues(actual, err))
 }
+
+func TestExtensionFunctionsMatchPostgreSQL(t *testing.T) {
+	r := newReference(t)
+	require.NoError(t, r.connection.Exec(t.Context(), `CREATE EXTENSION "uuid-ossp" SCHEMA pg_catalog; CREATE EXTENSION pgcrypto SCHEMA public; `+
+		`ALTER FUNCTION digest(text, text) SET SCHEMA pg_catalog; ALTER FUNCTION hmac(bytea, bytea, text) SET SCHEMA pg_catalog`).Close())
+	for _, f := range getTable().matchFunctions("uuid-ossp.uuid_nil uuid-ossp.uuid_ns_dns uuid-ossp.uuid_ns_url uuid-ossp.uuid_ns_oid uuid-ossp.uuid_ns_x500 " +
+		"uuid-ossp.uuid_generate_v3 uuid-ossp.uuid_generate_v5 pgcrypto.digest(text,text) pgcrypto.hmac(bytea,bytea,text)") {
+		r.startCase(t, f.OID)
+		for range *callCount {
+			r.compareCall(t, f)
+		}
+	}
+}

@@ -64,6 +64,7 @@ var textSamples = func() map[string]string {
 			"CET-1CEST,M3.5.0,M10.5.0/3|<+02>-02|nowhere",
 		"regex:1 substring:1": `|a|b*|^a|c$|(a)(b)?|(a|ab)(c|bc)?|\w+|\s*|[a-c]+|[^,]*|,|.|l+?|(.*?) |\yw|\mw\w+\M|(?i)ABC|[[:upper:]]|x{2}|l{1,2}|(|a**|[b-a]|\q|(a)\1|é|^|$|(?n)^b|***=\`,
 		"parse_ident:0":       `a.B|"a""B" . c |a.|.a|a b|f(x)|""|"a|é$1|1a|`,
+		"digest:1 hmac:2":     "md5|SHA1|sha224|sha256|sha384|sha512",
 		"regex:flags":         "|g|i|gi|n|x|z", "similar_to_escape:1 like_escape:1": `|\|a|é|ab`,
 		"to_char:1 to_date:1 to_timestamp:1": timeTemplates, "to_char:number to_number:1": numberTemplates,
 		"to_date:0 to_timestamp:0": "2024-02-29|2024-02-29 13:45:56|05 Dec 2000|December 5, 2000|20240229|2024-060|11:05 PM|2023-02-29|24-1-5|2024-02-29T13:45:56.789+05:30| 2024/ 2/3|2024|12.02.1999|x|",

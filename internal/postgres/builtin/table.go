@@ -220,6 +220,7 @@ func (t *table) implementAll() {
 	t.addSeries()
 	t.addRandomFunctions()
 	t.addTemplates()
+	t.addExtensionFunctions()
 	t.addCasts()
 	t.addJSONAccess()
 	t.addJSONBuilders()

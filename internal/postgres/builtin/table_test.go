@@ -5,6 +5,15 @@ import (
 	"testing"
 )
 
+func TestHelperOIDsAreUnique(t *testing.T) {
+	extensionFunctions := getTable().matchFunctions("uuid-ossp.uuid_nil pgcrypto.fips_mode")
+	for _, f := range slices.Concat(helpers, extensionFunctions) {
+		if FindFunction(f.OID) != f {
+			t.Errorf("another function has replaced %s with OID %d", f.Name, f.OID)
+		}
+	}
+}
+
 func TestTableNamesOnlyKnownTypes(t *testing.T) {
 	for _, f := range ListFunctions() {
 		if f.Result == nil || slices.Contains(f.ArgumentTypes, nil) {
