@@ -86,7 +86,7 @@ func (g *logAgeGuard) run(ctx context.Context) error {
 	lastIndex, changedAt := raft.Index(0), time.Now()
 	for len(g.config.Join) > 0 && timeutil.Sleep(ctx, min(interval, reportInterval)) {
 		state := g.replicator.GetLogState()
-		if state.Leader != nil {
+		if state.IsCaughtUp {
 			g.oldLogTime.Store(nil)
 		}
 		if !g.UsesRelease060() {

@@ -32,6 +32,9 @@ Compacting to the damage at once, without waiting for a snapshot, would have nee
 
 - A follower that needs a discarded entry takes a snapshot, after waiting up to one checkpoint interval.
 - If every member has discarded an entry that the archive lacks, a new history begins.
+- Damage in the newest segment that a start finds before the scrub still costs the lineage, and on a majority it needs `quorate recover`. The start cannot know what the
+  unreadable group did to the term, the vote or the views. Sealing at each checkpoint would cost an idle node a segment each time. A summary at the end of the
+  segment, from which a start could continue, would close this.
 - `quorate recover` still reads only the log before the first damage.
 
 ## Tests

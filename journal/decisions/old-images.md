@@ -8,13 +8,14 @@ memory equals a pause. Three rules remove what is outside those proofs.
 ## A cold start from old logs waits
 
 An idle leader appends a no-op with its time each minute; a busy one's changesets have it. A process whose log ended over an hour before **its start** begins no
-cold start until some process answers its probe with a confirmation. A process confirms if its own log is recent, it has had a leader, the archive has a history
+cold start until some process answers its probe with a confirmation. A process confirms if its own log is recent, its log has caught up with a leader's commit index, the archive has a history
 of the cluster, or an operator ran `quorate resume` on it.
 
 | Rejected | Why |
 |---|---|
 | Each old log objects | A node that was down for a day would block an ordinary power failure. The winner's log is at least as new as any voter's, so one recent log suffices |
 | The age at the election | Nodes that restart at once and wait two hours for a dead host are no images |
+| Any process that has had a leader confirms | That was the first rule. A learner in the middle of its snapshot has an empty log, so it confirmed old images and could not object to them |
 | An empty changeset as the record | It passes through the writer and appears among the archive's changes |
 | A flag instead of a command | It needs a restart, and stays in start scripts |
 

@@ -64,6 +64,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	}
 	c.follower.leaderCommit = max(c.follower.leaderCommit, message.Commit)
 	c.commitThrough(min(c.follower.leaderCommit, c.follower.verified))
+	c.observeLeaderCommit(c.follower.leaderCommit)
 	c.lag.observeProgress(c.now, min(c.log.applied, c.log.writes.durableIndex), message.Commit)
 	if message.Kind == MessageTransfer {
 		c.handleTransfer(message)

@@ -34,8 +34,8 @@ const (
 )
 
 type historyState struct {
-	usesTimelines bool
-	age           LogAge
+	usesTimelines, hasReachedLeader bool
+	age                             LogAge
 	// confirmedRound is the last probe that a process answered with LogAgeConfirmed.
 	confirmedRound Round
 }
@@ -46,9 +46,16 @@ func (c *Core) EnableTimelines() { c.safeguards.history.usesTimelines = true }
 // SetLogAge states what the node knows about the log with which it started.
 func (c *Core) SetLogAge(age LogAge) { c.safeguards.history.age = age }
 
-// getLogAge does not doubt a process that has had a leader.
+// observeLeaderCommit notes whether the log has everything that the leader, which may be this process, has committed.
+func (c *Core) observeLeaderCommit(leaderCommit Index) {
+	if c.role == roleLeader || 0 < leaderCommit && leaderCommit <= c.log.commit || mutation.IsEnabled(mutation.ConfirmAgeWhileBehind) {
+		c.safeguards.history.hasReachedLeader = true
+	}
+}
+
+// getLogAge does not doubt a log that has caught up with a leader. One that has not could object to no old image.
 func (c *Core) getLogAge() LogAge {
-	if c.statistics.LeaderChangeCount > 0 {
+	if c.safeguards.history.hasReachedLeader {
 		return LogAgeConfirmed
 	}
 	return c.safeguards.history.age

@@ -43,6 +43,7 @@ func (c *Core) becomeLeader() {
 	c.leadership = leadership{termStart: c.log.last.Index + 1}
 	c.stalls.resignedFor = StallNone
 	c.recordLeader()
+	c.observeLeaderCommit(c.log.commit)
 	for _, answer := range answers {
 		c.trackPeer(answer.Process)
 	}

@@ -141,7 +141,7 @@ func (c *Core) isSlotHolderFallingBehind() bool {
 
 // Diagnosis holds what a process knows about why it has no leader or cannot serve.
 type Diagnosis struct {
-	IsDatabaseUsable, CanBootstrap, CanInitiateBootstrap bool
+	IsDatabaseUsable, CanBootstrap, CanInitiateBootstrap, IsLogOld bool
 	// Answers are the replies to a recent probe, the process's own first. There are none until the
 	// peers have had time to reply.
 	Answers []Answer
@@ -161,6 +161,6 @@ func (c *Core) Diagnosis() Diagnosis {
 		MissingJoinAddresses: slices.DeleteFunc(slices.Clone(c.config.Join), func(address string) bool {
 			return c.findJoinProcess(address) != nil
 		}),
-		ForeignProcess: c.foreignProcess, DivergedNodeID: c.divergedNodeID,
+		ForeignProcess: c.foreignProcess, DivergedNodeID: c.divergedNodeID, IsLogOld: c.getLogAge() == LogAgeOld,
 	}
 }

@@ -114,6 +114,9 @@ func explainLeaderless(view *membership.View, diagnosis raft.Diagnosis, silentID
 				return PhaseNoQuorum, explanation
 			}
 		}
+		if diagnosis.IsLogOld {
+			return PhaseElecting, "Enough voters answer."
+		}
 		return PhaseElecting, "Enough voters answer. An election is in progress, or this node cannot reach the leader."
 	}
 	for _, answer := range diagnosis.Answers {

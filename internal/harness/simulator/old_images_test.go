@@ -48,6 +48,23 @@ var oldImageScenarios = []scenario{
 		b.rebootHost()
 		s.restoreFullStrength()
 	}},
+	{"old logs beside a learner without entries", 3, func(s *script, a, b, c *host) {
+		learner := s.addNode()
+		s.interceptPacket = func(sent *packet) bool { return s.isAppendTo(sent, learner) }
+		learner.startProcess()
+		s.waitUntil("the learner to have a leader", func() bool { return learner.process.state.Leader != nil })
+		s.runFor(time.Second)
+		s.expectTrue(learner.process.state.LastIndex == 0, "an empty log on the learner")
+		s.logAge = raft.LogAgeOld
+		for _, voter := range []*host{a, b, c} {
+			voter.cutPower()
+		}
+		s.startHosts(a, b, c)
+		s.expectNoService(a, b, c)
+		s.interceptPacket = nil
+		a.process.replica.SetLogAge(raft.LogAgeConfirmed)
+		s.waitForLeader()
+	}},
 	{"restored memory beside a failed leader", 3, runRestoreOfMemory},
 	{"restart between health messages", 3, func(s *script, _, _, c *host) {
 		s.exchangeHealthMessages()

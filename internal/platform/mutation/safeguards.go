@@ -17,8 +17,9 @@ const (
 
 // Mutations of the rules against old images on every host.
 const (
-	IgnoreTimelines      Mutation = "ignore-timelines"
-	ColdStartFromOldLogs Mutation = "cold-start-from-old-logs"
+	IgnoreTimelines       Mutation = "ignore-timelines"
+	ColdStartFromOldLogs  Mutation = "cold-start-from-old-logs"
+	ConfirmAgeWhileBehind Mutation = "confirm-age-while-behind"
 )
 
 // Mutations of the rules against a restored memory. The second blames a process that has only restarted.
