@@ -78,3 +78,16 @@ the analyzer and the lowering take 16%, 11% and 11%, SQLite's compiler 16%, and 
 - `ON CONFLICT DO UPDATE ... WHERE false` on a row that the statement inserted succeeds, where PostgreSQL reports 21000.
 - A partial index does not serve a parameter. PostgreSQL plans again with the values.
 - `docs/postgres-queries.md` lists the refusals.
+
+## Wrong results that a review found
+
+The generator writes no foreign keys and no functions, so it could not find these. Each now has a script.
+
+| Case | Cause | Fix | Other option |
+|---|---|---|---|
+| `DELETE` from a tree with `ON DELETE CASCADE` counted 1 row where PostgreSQL counts 4 | SQLite runs an action after each row, PostgreSQL after the last | `lower/self_action.go` counts and returns the rows of a search step | The row-at-a-time write checks the other foreign keys after each row, and would refuse valid statements |
+| `SELECT count(*) FROM (SELECT nextval(...) ...)` drew nothing | SQLite replaces unread columns of a subquery with NULL, even behind `LIMIT` | A condition reads each column of a volatile subquery | |
+| A volatile function in an `INSERT` of several rows missed the earlier rows | SQLite computes all rows first | Refused if the body names the table | One step for each row of `VALUES` would be exact, and is not built |
+| A stable function in an `UPDATE` could see the earlier rows | SQLite computes each row just before it writes it | `FROM (SELECT 1)` if the body names the table | Doing so for every call slows all point updates that call a function |
+
+The test of the body is by name and misses views and `EXECUTE`. An exact one needs the compiled plans of the body.

@@ -78,6 +78,10 @@ func analyzeExpr(s *scope, node *ast.Node) ir.Expr {
 		return analyzeKeyword(s, content.SqlvalueFunction)
 	case *ast.Node_GroupingFunc:
 		return analyzeGrouping(s, content.GroupingFunc)
+	case *ast.Node_JsonObjectConstructor:
+		return analyzeJSONObject(s, content.JsonObjectConstructor)
+	case *ast.Node_JsonArrayConstructor:
+		return analyzeJSONArray(s, content.JsonArrayConstructor)
 	case *ast.Node_SetToDefault:
 		s.location = content.SetToDefault.Location
 		fail(sqlstate.SyntaxError, "DEFAULT is not allowed in this context")

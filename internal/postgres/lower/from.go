@@ -2,6 +2,7 @@ package lower
 
 import (
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/ir"
 )
@@ -194,6 +195,10 @@ func placeDerivedTable(r *renderer, source *ir.Source, keepsOrder bool) string {
 	q := source.Query
 	sql := renderQuery(r, q, queryOptions{isTable: true, isBarrier: keepsOrder && q.OrderBy != nil || q.GetUsage().IsVolatile})
 	alias := r.newAlias()
+	if q.GetUsage().IsVolatile && slices.Contains(r.getColumnUse(source).isRead, false) {
+		// SQLite does not compute a column that nothing reads, but the effects of its functions must occur.
+		sql = "SELECT * FROM (" + sql + ") AS " + alias + " WHERE typeof(" + strings.Join(listColumns(alias, 1, len(source.Columns)), ") != '' AND typeof(") + ") != ''" + barrier
+	}
 	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), hasAffinity: true}
 	return "(" + sql + ") AS " + alias
 }

@@ -43,7 +43,7 @@ const (
 // Step is one statement of SQLite. A query may end with a locking clause, which package session implements.
 type Step struct {
 	SQL string
-	// Action, a *RoutineCall or a *RowWrite, replaces SQL. Package procedural runs it.
+	// Action, a *RoutineCall, a *RowWrite or a *RowCount, replaces SQL. Package procedural runs it.
 	Action any
 	Output Output
 	// CountsRows says that the number of rows that the step changes is that of the command tag.

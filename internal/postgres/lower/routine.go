@@ -63,6 +63,22 @@ func hoistCalls(p *planner, q *ir.Query) {
 	}
 }
 
+// findReadingRoutine returns a function of the given volatility that write calls for its rows and that may read its
+// table, or nil. A stable function must not see the earlier rows of the write, and a volatile one must.
+func findReadingRoutine(p *planner, write *ir.Write, volatility builtin.Volatility) (found *catalog.Routine) {
+	database, search := p.statement.Database, *write
+	search.With, search.Returning = nil, nil
+	ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
+		if call, isCall := expression.(*ir.Call); isCall && call.Function.IsRoutine() && call.Function.Volatility == volatility && !ir.IsSetFunction(call) {
+			if routine := database.FindRoutineByOID(call.Function.OID); database.MayReadTable(routine, write.Target.Relation) {
+				found = routine
+			}
+		}
+		return found == nil
+	}}.WalkWrite(&search)
+	return found
+}
+
 func addCallSteps(p *planner, call *ir.Call) {
 	r := p.newRenderer()
 	arguments := r.addStep("SELECT "+formatTargets(renderList(r, call.Arguments)), OutputBuffer, false)

@@ -22,6 +22,8 @@ type RowWrite struct {
 	// Columns holds the numbers of the columns that the statement inserts or sets.
 	Columns   []int
 	HasOutput bool
+	// HasSelfAction says that the action of a foreign key may change a row before the write reaches it.
+	HasSelfAction bool
 
 	// Triggers holds those for Event, and UpdateTriggers those for the update of ON CONFLICT.
 	Triggers, UpdateTriggers []*catalog.Trigger
@@ -80,7 +82,7 @@ func isLockerColumn(column ir.Column) bool { return column.Number == ir.LockerNu
 func lowerRowWrite(p *planner, write *ir.Write, w *RowWrite, options stagingOptions) buffer {
 	table, width := w.Table, 1+len(w.Table.Columns)
 	storedRow := joinList(append([]string{"rowid"}, listStoredValues(table, table.GetSource())...))
-	w.HasOutput = write.Returning != nil || options.keepsFormerRows
+	w.HasOutput, w.HasSelfAction = write.Returning != nil || options.keepsFormerRows, hasSelfAction(p, write)
 	if w.HasOutput || mayUpdateTwice(write) || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) {
 		w.returning = " RETURNING " + storedRow
 	}

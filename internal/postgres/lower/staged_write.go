@@ -144,6 +144,9 @@ func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffe
 		localSources = append(localSources, write.Former)
 	}
 	w.foundInputs, w.writtenInputs = collectOperands(nil, write.Returning, matchSources(localSources...)), &projection{expressions: write.Returning}
+	if hasSelfAction(p, write) {
+		return w.lowerWithSelfAction()
+	}
 	if !isDirect {
 		w.writtenInputs = collectOperands(nil, write.Returning, matchSources(write.Target))
 	}
@@ -188,17 +191,24 @@ func (w *stagedWrite) addSearchStep() {
 	w.found = &buffer{step: r.addStep("SELECT "+joinList(values)+clauses, OutputBuffer, false), columnCount: len(values)}
 }
 
+// renderFoundWrite returns the statement that changes the rows of w.found.
+func (w *stagedWrite) renderFoundWrite(r *renderer) string {
+	table, columns := renderBuffer(r, *w.found, w.found.columnCount)
+	name := placeTarget(r, w.write.Target)
+	if w.write.Verb == ir.Delete {
+		return "DELETE FROM " + name + " WHERE rowid IN (SELECT " + columns[0] + " FROM " + table + ")"
+	}
+	return "UPDATE " + name + " SET " + formatAssignments(w.write.Assignments, columns[w.getAssignmentsOffset():]) + " FROM " + table +
+		" WHERE " + name + ".rowid = " + columns[0]
+}
+
 func (w *stagedWrite) addWriteStep() {
 	r, write := w.newRenderer(), w.write
 	var sql string
 	if w.found == nil {
 		sql = renderWrite(r, write)
-	} else if table, columns := renderBuffer(r, *w.found, w.found.columnCount); write.Verb == ir.Delete {
-		sql = "DELETE FROM " + placeTarget(r, write.Target) + " WHERE rowid IN (SELECT " + columns[0] + " FROM " + table + ")"
 	} else {
-		name := placeTarget(r, write.Target)
-		sql = "UPDATE " + name + " SET " + formatAssignments(write.Assignments, columns[w.getAssignmentsOffset():]) + " FROM " + table +
-			" WHERE " + name + ".rowid = " + columns[0]
+		sql = w.renderFoundWrite(r)
 	}
 	if write.Returning == nil && !w.keepsFormerRows && !mayUpdateTwice(write) {
 		r.addStep(sql, OutputNone, w.isMain)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/sql/sqlstate"
@@ -13,7 +14,7 @@ import (
 func lowerMainWrite(p *planner, write *ir.Write) {
 	p.plan.DefersForeignKeys, p.plan.IsWrite, p.plan.ChangesTables = len(p.changes) > 0, true, true
 	needsChange := slices.ContainsFunc(write.Returning, func(output ir.Expr) bool { return ir.Contains(output, ir.IsSubquery) }) && isReadLater(p, write)
-	if needsChange || planRowWrite(p, write) != nil || !hasDirectReturning(write) || mayUpdateTwice(write) {
+	if needsChange || planRowWrite(p, write) != nil || !hasDirectReturning(write) || mayUpdateTwice(write) || hasSelfAction(p, write) {
 		lowerStagedWrite(p, write, stagingOptions{isMain: true, keepsFormerRows: needsChange})
 		return
 	}
@@ -67,7 +68,8 @@ func renderWrite(r *renderer, write *ir.Write) string {
 	if write.Verb == ir.Delete {
 		return "DELETE FROM " + table + renderTargetFilter(r, write, terms)
 	}
-	if from == "" && readsTable(r.planner, write.Target.Relation, listAssignedValues(write.Assignments)) {
+	values := listAssignedValues(write.Assignments)
+	if from == "" && (readsTable(r.planner, write.Target.Relation, values) || findReadingRoutine(r.planner, write, builtin.Stable) != nil) {
 		from = "(SELECT 1)" // With FROM, SQLite computes all new values before it changes a row.
 	}
 	return "UPDATE " + table + " SET " + renderAssignments(r, write.Target, write.Assignments) + formatClause("FROM", from) + renderTargetFilter(r, write, terms)
@@ -178,6 +180,11 @@ func renderInsert(r *renderer, write *ir.Write) string {
 // renderInsertedRows checks the rowid of checkedTable, unless that is nil.
 func renderInsertedRows(r *renderer, write *ir.Write, checkedTable *catalog.Relation) string {
 	rows := write.Rows
+	if len(rows.Values) != 1 {
+		if routine := findReadingRoutine(r.planner, write, builtin.Volatile); routine != nil {
+			refuseFeature(`an INSERT of several rows with the volatile function %s, which reads table "%s",`, routine.Name, write.Target.Relation.Name)
+		}
+	}
 	if len(write.InsertedColumns) == 0 && rows.Values != nil {
 		return "VALUES " + joinList(slices.Repeat([]string{"(NULL)"}, len(rows.Values)))
 	}

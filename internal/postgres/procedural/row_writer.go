@@ -32,10 +32,21 @@ func (w *rowWriter) writeRows() error {
 	if err := w.handleStatementTriggers(true); err != nil {
 		return err
 	}
+	originalRows, err := w.readOriginalRows()
+	if err != nil {
+		return err
+	}
 	for rest := w.inputs.Buffers[w.RowStep]; len(rest) > 0; {
 		var input []query.Value
 		input, rest = types.CutRow(nil, rest)
 		former, current, err := w.writeRow(input)
+		if err == nil && len(originalRows) > 0 {
+			var remaining []query.Value
+			former, originalRows = types.CutRow(nil, originalRows)
+			if remaining, err = w.queryRow(w.SelectSQL, nil, input[0]); remaining != nil { // A trigger has skipped it.
+				former = nil
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -53,6 +64,21 @@ func (w *rowWriter) writeRows() error {
 		}
 	}
 	return w.handleStatementTriggers(false)
+}
+
+// readOriginalRows returns the packed stored rows of a DELETE whose actions may delete or change them first.
+func (w *rowWriter) readOriginalRows() (packed []byte, err error) {
+	if !w.HasSelfAction || w.Event != catalog.EventDelete {
+		return nil, nil
+	}
+	for rest := w.inputs.Buffers[w.RowStep]; len(rest) > 0 && err == nil; {
+		var row []query.Value
+		row, rest = types.CutRow(nil, rest)
+		if row, err = w.queryRow(w.SelectSQL, nil, row[0]); err == nil {
+			packed, err = appendRow(packed, row...)
+		}
+	}
+	return packed, err
 }
 
 // fillRow returns a copy of a stored row, or nulls for nil.
@@ -94,6 +120,7 @@ func (w *rowWriter) handleStatementTriggers(isBefore bool) error {
 
 // fireBefore returns the row to write, which is the former one for a deletion, or nil if a trigger skips the write.
 func (w *rowWriter) fireBefore(triggers []*catalog.Trigger, event catalog.TriggerEvent, former, current []query.Value) ([]query.Value, error) {
+	writeCount := w.writeCount
 	for _, trigger := range triggers {
 		if !trigger.IsBefore || !trigger.IsRowLevel {
 			continue
@@ -110,6 +137,14 @@ func (w *rowWriter) fireBefore(triggers []*catalog.Trigger, event catalog.Trigge
 		}
 		if current != nil {
 			current = returned
+		}
+	}
+	if former != nil && w.writeCount != writeCount {
+		if stored, err := w.queryRow(w.SelectSQL, nil, former[0]); err != nil {
+			return nil, err
+		} else if !slices.EqualFunc(stored, former, areIdentical) {
+			return nil, query.NewSQLError("27000", "tuple to be %sd was already modified by an operation triggered by the current command", strings.ToLower(eventNames[event])).
+				WithHint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 		}
 	}
 	if current == nil {

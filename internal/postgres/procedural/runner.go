@@ -171,6 +171,11 @@ func (r *Runner) RunAction(plan *lower.Plan, index int, inputs *lower.Inputs) (c
 	case *lower.RoutineCall:
 		arguments, _ := types.CutRow(nil, inputs.Buffers[action.ArgumentStep])
 		inputs.Buffers[index], err = r.callFunction(action.Routine, arguments)
+	case *lower.RowCount:
+		var row []query.Value
+		for rest := inputs.Buffers[action.Step]; len(rest) > 0; changedRowCount++ {
+			row, rest = types.CutRow(row[:0], rest)
+		}
 	case *lower.RowWrite:
 		w := &rowWriter{Runner: r, RowWrite: action, inputs: inputs}
 		err = w.writeRows()
@@ -187,7 +192,7 @@ func (r *Runner) beginWrite(verb string, changesTables bool) error {
 	if err := r.Host.BeginWrite(verb, r.nestedDepth > 0); err != nil || !changesTables {
 		return err
 	}
-	for ; r.savepointCount < r.protectedCount; r.savepointCount++ {
+	for r.writeCount++; r.savepointCount < r.protectedCount; r.savepointCount++ {
 		if err := r.Host.SetSavepoint(); err != nil {
 			return err
 		}

@@ -28,6 +28,8 @@ type firing struct {
 type queuedFiring struct {
 	firing
 	packed []byte
+	// actionDepth counts the actions of foreign keys that led to the write.
+	actionDepth int
 }
 
 // triggerState belongs to one statement of a client.
@@ -36,6 +38,8 @@ type triggerState struct {
 	queuedBytes int
 	// writeDepth counts the writes and AFTER triggers in progress, which rely on the definitions of their tables.
 	writeDepth int
+	// writeCount counts the statements of routines that have changed tables.
+	writeCount int
 	// deletions holds the rows whose foreign keys' actions are running.
 	deletions []rowKey
 }
@@ -48,7 +52,7 @@ type rowKey struct {
 func (r *Runner) queueFiring(call firing) error {
 	packed := types.AppendRow(types.AppendRow(nil, call.former), call.current)
 	call.former, call.current = nil, nil
-	if r.queue, r.queuedBytes = append(r.queue, queuedFiring{call, packed}), r.queuedBytes+entryBytes+len(packed); r.queuedBytes > maxQueuedBytes {
+	if r.queue, r.queuedBytes = append(r.queue, queuedFiring{call, packed, len(r.deletions)}), r.queuedBytes+entryBytes+len(packed); r.queuedBytes > maxQueuedBytes {
 		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "the rows that wait for AFTER triggers exceed %d MiB", maxQueuedBytes>>20)
 	}
 	return nil
@@ -68,6 +72,8 @@ func (r *Runner) FireTriggers() error { return r.fireQueuedTriggers(0) }
 func (r *Runner) fireQueuedTriggers(start int) error {
 	r.writeDepth++
 	defer func() { r.writeDepth-- }()
+	// PostgreSQL runs the actions of foreign keys after the write, so their triggers follow its own.
+	slices.SortStableFunc(r.queue[start:], func(left, right queuedFiring) int { return left.actionDepth - right.actionDepth })
 	for index := start; index < len(r.queue); index++ {
 		call := r.queue[index].firing
 		former, rest := types.CutRow(nil, r.queue[index].packed)

@@ -1,0 +1,24 @@
+CREATE TABLE counts (id integer PRIMARY KEY, amount bigint);
+INSERT INTO counts VALUES (1, 1), (2, 1), (3, 1);
+CREATE FUNCTION sum_stable(integer) RETURNS numeric STABLE LANGUAGE sql AS $$ SELECT sum(amount) + $1 FROM counts $$;
+CREATE FUNCTION sum_volatile(integer) RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN sum_stable($1); END $$;
+UPDATE counts SET amount = sum_stable(id);
+UPDATE counts SET amount = sum_volatile(id);
+INSERT INTO counts VALUES (4, sum_stable(4)), (5, sum_stable(5));
+INSERT INTO counts SELECT g, sum_stable(g) FROM generate_series(6, 8) g;
+INSERT INTO counts VALUES (9, sum_volatile(9));
+UPDATE counts SET amount = 0 WHERE sum_stable(id) > 1000;
+SELECT * FROM counts ORDER BY id;
+UPDATE counts SET amount = 1;
+DELETE FROM counts WHERE sum_stable(id) > 12;
+CREATE SEQUENCE numbers;
+SELECT count(*) FROM (SELECT nextval('numbers'), g FROM generate_series(1, 3) g) s;
+SELECT sum(g) FROM (SELECT nextval('numbers'), g FROM generate_series(1, 3) g) s WHERE g > 1;
+SELECT currval('numbers') > 4;
+CREATE FUNCTION update_own_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE counts SET amount = 7 WHERE id = old.id; RETURN coalesce(new, old); END $$;
+CREATE TRIGGER on_update BEFORE UPDATE ON counts FOR EACH ROW WHEN (new.amount = 0) EXECUTE FUNCTION update_own_row();
+CREATE TRIGGER on_delete BEFORE DELETE ON counts FOR EACH ROW EXECUTE FUNCTION update_own_row();
+UPDATE counts SET amount = 0 WHERE id = 1;
+DELETE FROM counts WHERE id = 1;
+-- refused
+INSERT INTO counts VALUES (10, sum_volatile(10)), (11, sum_volatile(11));
