@@ -41,6 +41,14 @@ var lockSteps = []string{
 	"a SELECT pg_advisory_lock(5) => ", "a SELECT pg_advisory_unlock(3) => false", "a ROLLBACK TO s => ",
 	"b SELECT pg_try_advisory_xact_lock(4) => true", "c SELECT pg_try_advisory_xact_lock(4) => true", "b SELECT pg_try_advisory_xact_lock(3) => false",
 	"a SELECT 1 / 0 => 22012", "a ROLLBACK => ", "b SELECT pg_try_advisory_lock(3) => true", "b SELECT pg_try_advisory_lock(5) => false",
+
+	// A query whose function locks or writes a row leaves the client's node, whatever errors the function handles.
+	"a CREATE TABLE item AS SELECT 1 AS id => ", "a CREATE FUNCTION lock_item() RETURNS integer LANGUAGE sql AS 'SELECT id FROM item FOR UPDATE' => ",
+	"a BEGIN => ", "a SELECT lock_item() => 1", "b SELECT id FROM item FOR UPDATE NOWAIT => 55P03", "a COMMIT => ",
+	"a BEGIN => ", "a DECLARE items CURSOR FOR SELECT lock_item() => ", "a FETCH items => 1", "b SELECT lock_item() &", "a COMMIT => ", "b & => 1",
+	"a CREATE FUNCTION add_item() RETURNS boolean LANGUAGE plpgsql AS " +
+		"'BEGIN INSERT INTO item VALUES (2); RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END' => ",
+	"a SELECT add_item() => true", "a BEGIN => ", "a SELECT add_item() => true", "a COMMIT => ", "b SELECT count(*) FROM item => 3",
 }
 
 func connectTo(t *testing.T, url, database string) *pgx.Conn {

@@ -18,6 +18,9 @@ const assertFailure = "P0004"
 // matchesError reports whether code, which is empty for OTHERS, catches failure.
 func matchesError(code string, failure *query.Error) bool {
 	actual := string(failure.Code)
+	if failure.Code == sqlstate.ReadOnlyTransaction { // It makes the client's node repeat a query on the leader.
+		return false
+	}
 	if code == "" {
 		// A refusal must reach the client: PostgreSQL would have run the statement, and not the handler.
 		return actual != assertFailure && failure.Code != sqlstate.FeatureNotSupported && !strings.HasPrefix(actual, "54")

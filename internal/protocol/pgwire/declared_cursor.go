@@ -41,13 +41,7 @@ func (c *connection) declareCursor(declare *execution) error {
 		return err
 	}
 	defer c.startStatementTimer()()
-	if run.IsWrite || run.LocksRows || !c.session.CanReadLocally() {
-		if err := c.acquireTransaction(true); err != nil {
-			return err
-		}
-	}
-	sql, _ := c.buildPostgresStatement(&run, nil)
-	opened, err := c.startCursor(sql)
+	opened, err := c.startDeclaredCursor(&run)
 	if err != nil {
 		return run.locateError(err)
 	}
@@ -68,6 +62,21 @@ func (c *connection) declareCursor(declare *execution) error {
 	declared := c.portals.findPortal(declare.Name)
 	declared.cursor, declared.state, declared.isHoldable = opened, portalSuspended, declare.Postgres.IsHoldable
 	return nil
+}
+
+// startDeclaredCursor chooses the node as runPostgresStatement does.
+func (c *connection) startDeclaredCursor(run *execution) (*cursor, error) {
+	sql, _ := c.buildPostgresStatement(run, nil)
+	if !run.IsWrite && !run.LocksRows && c.session.CanReadLocally() {
+		if opened, err := c.startCursor(sql); !c.isHiddenWrite(err) {
+			return opened, err
+		}
+		c.session.AddStatement(true, false)
+	}
+	if err := c.acquireTransaction(true); err != nil {
+		return nil, err
+	}
+	return c.startCursor(sql)
 }
 
 func (c *connection) getCursor(name string) (*portal, error) {

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/sqlstate"
 )
 
 // postgresConnection implements engine.Connection. Its other fields than session are valid during runPostgres.
@@ -73,6 +74,9 @@ func (c *postgresConnection) RunStep(sql string, parameters []query.Value, resul
 		return 0, err
 	}
 	defer statement.release()
+	if statement.locking.clause.isPresent && s.ReadOnly { // A function or a view hides the clause from the client's node.
+		return 0, query.NewSQLError(sqlstate.ReadOnlyTransaction, "cannot lock rows in a read-only transaction")
+	}
 	statement.keyUse.isAnalyzed = true // No key of these tables is retired.
 	if statement.traits&TraitWrites != 0 {
 		s.ObserveFailedRow(statement.Statement, &s.postgres.executor.Violations)
