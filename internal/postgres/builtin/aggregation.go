@@ -9,7 +9,7 @@ import (
 
 // rowRemover is an Accumulator that can undo its oldest AddRow. Any other is rebuilt when a window frame moves.
 type rowRemover interface {
-	RemoveRow(c *Call, arguments []Value)
+	RemoveRow(c *Call, arguments []Value) error
 }
 
 // Aggregation implements the dispatchers of aggregates for one group or window partition.
@@ -102,8 +102,7 @@ func (g *Aggregation) RemoveRow(c *Call, arguments []Value) error {
 	}
 	g.rowCount--
 	if remover, canRemove := g.accumulator.(rowRemover); canRemove {
-		remover.RemoveRow(c, arguments)
-		return nil
+		return remover.RemoveRow(c, arguments)
 	}
 	if !g.isMoving {
 		return g.function.NewUnsupportedError()

@@ -37,13 +37,17 @@ func findCollation(t *types.Type) (_ types.Collation, isSupported bool) {
 
 func (t *table) addComparisons() {
 	for _, operator := range t.operators {
-		holds, isComparison := orderTests[operator.Name]
+		name := operator.Name
+		if len(name) > 2 && name[0] == '~' && name[len(name)-1] == '~' { // ~<~ and the like compare bytes, as the collation C does.
+			name = name[1 : len(name)-1]
+		}
+		holds, isComparison := orderTests[name]
 		collation, isSupported := findCollation(operator.Right)
 		if !isComparison || !isSupported || getEncodingFamily(operator.Left) != getEncodingFamily(operator.Right) {
 			continue
 		}
 		f := operator.Function
-		f.Native, f.NeedsTypes = operator.Name, false
+		f.Native, f.NeedsTypes = name, false
 		f.Scalar = func(_ *Call, a []Value) (Value, error) {
 			return types.NewBool(holds[collation.CompareValues(a[0], a[1])+1]), nil
 		}

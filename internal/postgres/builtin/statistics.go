@@ -70,13 +70,14 @@ func (m *exactMoments) AddRow(_ *Call, a []Value) error {
 	return nil
 }
 
-func (m *exactMoments) RemoveRow(_ *Call, a []Value) {
+func (m *exactMoments) RemoveRow(_ *Call, a []Value) error {
 	m.update(a[0], -1)
 	scale := len(m.scaleCounts) - 1
 	for scale > 0 && m.scaleCounts[scale] == 0 {
 		scale--
 	}
 	m.sum, m.squares = m.sum.Round(max(scale, 0), numeric.RoundNearest), m.squares.Round(2*max(scale, 0), numeric.RoundNearest)
+	return nil
 }
 
 // getDegreesOfFreedom returns the divisor of a variance.
@@ -119,20 +120,42 @@ func (m *exactMoments) GetResult(c *Call) (Value, error) {
 type intervalSum struct {
 	isAverage bool
 	count     int64
-	sum       datetime.Interval
+	// sum leaves out the infinite rows, which infinityCounts counts: the negative ones first.
+	sum            datetime.Interval
+	infinityCounts [2]int64
 }
 
 func (s *intervalSum) AddRow(_ *Call, a []Value) (err error) {
 	s.count++
-	s.sum, err = s.sum.Add(types.GetInterval(a[0]))
+	if interval := types.GetInterval(a[0]); interval.IsFinite() {
+		s.sum, err = s.sum.Add(interval)
+	} else {
+		s.infinityCounts[max(interval.Sign(), 0)]++
+	}
 	return err
 }
 
-func (s *intervalSum) GetResult(c *Call) (Value, error) {
-	if s.isAverage {
-		return c.returnInterval(s.sum.Divide(float64(s.count)))
+func (s *intervalSum) RemoveRow(_ *Call, a []Value) (err error) {
+	s.count--
+	if interval := types.GetInterval(a[0]); interval.IsFinite() {
+		s.sum, err = s.sum.Subtract(interval)
+	} else {
+		s.infinityCounts[max(interval.Sign(), 0)]--
 	}
-	return c.returnInterval(s.sum, nil)
+	return err
+}
+
+func (s *intervalSum) GetResult(c *Call) (_ Value, err error) {
+	sum := s.sum
+	for index, infinity := range [...]datetime.Interval{datetime.MinInterval, datetime.MaxInterval} {
+		if s.infinityCounts[index] > 0 {
+			sum, err = sum.Add(infinity)
+		}
+	}
+	if s.isAverage && err == nil {
+		sum, err = sum.Divide(float64(s.count))
+	}
+	return c.returnInterval(sum, err)
 }
 
 // floatMoments follows the algorithm of Youngs and Cramer, as PostgreSQL does. spread is the sum of the squared

@@ -221,6 +221,7 @@ func (t *table) implementAll() {
 	t.addRandomFunctions()
 	t.addTemplates()
 	t.addExtensionFunctions()
+	t.addHashFunctions()
 	t.addCasts()
 	t.addJSONAccess()
 	t.addJSONBuilders()

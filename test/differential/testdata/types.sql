@@ -48,7 +48,8 @@ SELECT jsonb_object_agg(s, id) FROM keys;
 
 -- Aggregates over moving frames, and ordered sets
 CREATE TABLE amounts (id int, n numeric, f float8, i interval);
-INSERT INTO amounts VALUES (1, 1.500, 0.1, '1 day'), (2, 2, 0.2, '1 mon'), (3, NULL, NULL, NULL), (4, 'Infinity', 4, '5 h'), (5, -0.25, 5, '0'), (6, 7, 7, '0'), (7, 7, 7, '1 s');
+INSERT INTO amounts VALUES (1, 1.500, 0.1, '1 day'), (2, 2, 0.2, '1 mon'), (3, NULL, NULL, NULL), (4, 'Infinity', 4, '5 h'), (5, -0.25, 5, '0'), (6, 7, 7, '0'), (7, 7, 7, '1 s'),
+  (8, 1, 1, '-infinity'), (9, 1, 1, '2 s'), (10, 1, 1, '3 s');
 SELECT sum(n) OVER w, avg(n) OVER w, stddev(n) OVER w, sum(f) OVER w, avg(i) OVER w, avg(id) OVER w, array_agg(n) OVER w, string_agg(n::text, '+') OVER w
   FROM amounts WINDOW w AS (ORDER BY id ROWS 1 PRECEDING) ORDER BY id;
 SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY f), percentile_cont('{0,0.5,NULL}'::float8[]) WITHIN GROUP (ORDER BY i), percentile_disc(0.5) WITHIN GROUP (ORDER BY n DESC),

@@ -1,0 +1,53 @@
+package builtin
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"quorate/internal/query"
+)
+
+// Applications derive the keys of advisory locks from these, and may share them with a PostgreSQL server.
+func (t *table) addHashFunctions() {
+	t.addScalar("hashtext", func(_ *Call, a []Value) (Value, error) {
+		return query.NewInteger(int64(int32(hashBytes(a[0].Bytes(), 0)))), nil
+	})
+	t.addScalar("hashtextextended", func(_ *Call, a []Value) (Value, error) {
+		return query.NewInteger(int64(hashBytes(a[0].Bytes(), uint64(a[1].Integer())))), nil
+	})
+}
+
+// hashBytes is Bob Jenkins's lookup3, with the initial state and last block of PostgreSQL on a little-endian processor.
+func hashBytes(content []byte, seed uint64) uint64 {
+	const blockBytes = 12
+	initial := 0x9e3779b9 + 3923095 + uint32(len(content))
+	state := [3]uint32{initial, initial, initial}
+	mix := func() {
+		for step, rotation := range [...]int{4, 6, 8, 16, 19, 4} {
+			target, next, source := step%3, (step+1)%3, (step+2)%3
+			state[target] = (state[target] - state[source]) ^ bits.RotateLeft32(state[source], rotation)
+			state[source] += state[next]
+		}
+	}
+	addBlock := func(block []byte) {
+		for index := range state {
+			state[index] += binary.LittleEndian.Uint32(block[4*index:])
+		}
+	}
+	if seed != 0 {
+		state[0], state[1] = state[0]+uint32(seed>>32), state[1]+uint32(seed)
+		mix()
+	}
+	for ; len(content) >= blockBytes; content = content[blockBytes:] {
+		addBlock(content)
+		mix()
+	}
+	var last [blockBytes]byte // Its ninth byte stays 0.
+	copy(last[9:], content[copy(last[:8], content):])
+	addBlock(last[:])
+	for step, rotation := range [...]int{14, 11, 25, 16, 4, 14, 24} {
+		target, source := (step+2)%3, (step+1)%3
+		state[target] = (state[target] ^ state[source]) - bits.RotateLeft32(state[source], rotation)
+	}
+	return uint64(state[1])<<32 | uint64(state[2])
+}
