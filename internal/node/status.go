@@ -106,6 +106,9 @@ func (n *Node) explainStatus(local *replica.Status) string {
 	if lostCount := len(n.lostPages.listLostPages()); lostCount > 0 {
 		explanation += fmt.Sprintf(" Damaged pages that no reachable member can repair: %d.", lostCount)
 	}
+	if failure := n.machine.GetTransferFailure(); failure != nil {
+		explanation += fmt.Sprintf(" The last transfer failed: %.500v.", failure)
+	}
 	if n.router.IsForwardingFailed() && !local.IsLeaderUnreachable && replica.ExplainStall(&local.State) == "" {
 		explanation = "This node cannot forward requests to the leader. Check the network between them. " + explanation
 	}

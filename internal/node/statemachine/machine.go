@@ -90,6 +90,7 @@ type Machine struct {
 
 	damage             atomic.Pointer[error] // Why the database needs a repair, or nil.
 	damageReports      rate.Sometimes
+	transferFailure    atomic.Pointer[error]
 	snapshotProgress   atomic.Pointer[api.CatchUp]
 	firstRetainedIndex atomic.Uint64 // It is 0 without an archive.
 	snapshotCount      atomic.Int64

@@ -1,7 +1,9 @@
 package statemachine
 
 import (
+	"context"
 	"errors"
+	"net"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -42,6 +44,20 @@ func TestRepairFromALaggingSourceIsRewoundUntilTheLogIsReplayed(t *testing.T) {
 	if expectRecord(t, m, "new"); m.IsRewound() {
 		t.Fatal("IsRewound = true after the replay")
 	}
+}
+
+func TestTransferFailureIsReportedUntilTheRepair(t *testing.T) {
+	log, options := newLog(t, newView(1, "a", "b", "c"), 2, "value"), newOptions(t)
+	options.DialSource = func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	m := openMachine(t, options, log)
+	m.ReportFailure(pagestore.ErrCorrupt)
+	require.NoError(t, m.fetchSnapshotIfNeeded(t.Context()))
+	require.ErrorIs(t, m.GetTransferFailure(), syscall.ECONNREFUSED)
+	m.options.DialSource = newSourceDialer(t, openMachine(t, newOptions(t), log))
+	for range 2 {
+		require.NoError(t, m.fetchSnapshotIfNeeded(t.Context()))
+	}
+	require.NoError(t, m.GetTransferFailure())
 }
 
 func TestOnlyDamageOnAClusterMemberIsRepaired(t *testing.T) {

@@ -24,6 +24,14 @@ const (
 // GetSnapshotProgress returns the progress of the running transfer, or nil.
 func (m *Machine) GetSnapshotProgress() *api.CatchUp { return m.snapshotProgress.Load() }
 
+// GetTransferFailure returns the error of the last transfer while the node still needs a snapshot, or nil.
+func (m *Machine) GetTransferFailure() error {
+	if failure := m.transferFailure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
 // GetSnapshotCount returns the number of snapshots installed since Open.
 func (m *Machine) GetSnapshotCount() int { return int(m.snapshotCount.Load()) }
 
@@ -34,6 +42,7 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 	}
 	need, isNeeded := m.replicator.GetSnapshotNeed()
 	if !isNeeded || len(need.Sources) == 0 {
+		m.transferFailure.Store(nil)
 		return nil
 	}
 	if err := m.handleLocalFailure(m.pipeline.StopExecution()); err != nil {
@@ -48,6 +57,7 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 		return err
 	case ctx.Err() == nil:
 		m.options.Logger.Warn("snapshot transfer failed", "error", err)
+		m.transferFailure.Store(&err)
 		time.Sleep(snapshotRetryDelay)
 	}
 	return nil
