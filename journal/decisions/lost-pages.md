@@ -23,7 +23,7 @@ each leader, and all tables were unavailable until a restore.
 - A page that a start or a committed patch needs still suspends the node, as do a page table node during a checkpoint and the 1,025th lost page.
 - Only a restore removes a lost page. `DROP TABLE` of a small table fails. That of a large one succeeds, but its cleanup job stays at the page, and
   `VACUUM` waits for that job.
-- Backups and snapshots need every page, so a wiped member stays a learner. A command that salvages the readable rows would help.
+- Backups need every page. A snapshot carries a lost page as its hash alone, once every source has said that it lacks the content. A command that salvages the readable rows would help.
 - A standalone node has no peer to make a substitute durable, and fetches it again after each restart.
 - While the cluster version is that of 0.5.0, peers are assumed to have the page.
 

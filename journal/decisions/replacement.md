@@ -54,7 +54,7 @@ the other limit, and it varied: four `dd` processes with `O_DIRECT` wrote 4 GB a
 | The same | None | 64, 0.9, 0.6 | 2.1 | 68 | The disk: 590 MB/s for 20 s, then 5 to 240 |
 
 In the run of 39 s the receiver computed on 1.5 cores, waited for its disk on 1.1, and left 4.1 idle. It received 220 to 450 MB/s. The
-target of 42 s was met only in the one run whose disk kept up. The other runs with the final transfer were within 1.1 times the `dd` figure, which
+target of 42 s was met only in the one run whose disk kept up. The other runs with the final transfer and direct writes were within 1.1 times the `dd` figure, which
 was measured at another time. So the slowdown of 0.5.0 from 280 to 155 MB/s was probably the host's disk, and not the kernel's cache as we had guessed: it
 happens with `O_DIRECT` and with `dd` too.
 
@@ -77,6 +77,11 @@ the log does the rest. Sources need no checkpoint, and pin a version for a secon
 
 The file `import` lists table leaves, not a table, so a damaged leaf loses one group and no accounting. Nothing in it is trusted: each page is
 read, verified and compared with a source again. Missing groups go first, or a node that restarts often would only ever verify.
+
+### Lost pages
+
+A page that [no member can read](lost-pages.md) made every source refuse its group, so no wiped node could return. It now travels as its hash. The first version accepted that from any source,
+and a repair then installed the gap although the page's only holder was connected, as a spared source. A receiver now asks every source first.
 
 ### The pacer
 
@@ -132,4 +137,5 @@ for a write stall by 11 ms, during blocked appends. The logs of all four other n
    `recover` does, and let the others fetch it. For a file, pipeline the steps, and send a checksummed backup during its check, which can only warn or repair. One large table is still checked on one thread.
 3. Measure hot pages with shedding, a disk capped at 125 MiB/s, a slow source and an old image at the full size, on hosts whose disks keep their rate. Compile the busy statements before clients arrive.
 4. 1,000 replacements in one run of the fault harness, on a quiet disk.
-5. A source that refuses one damaged page is dropped for 5 s, so two sources with different damage in one group cannot complete it. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting.
+5. A source that refuses one damaged page is dropped for 5 s, so two sources with different damage in one group cannot complete it. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting;
+   with `--memory-mib 448` and 358 MiB of data, the receiver's peak was 109 MiB, and a source's rose by 5.
