@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"quorate/internal/platform/codec"
@@ -22,8 +23,8 @@ type rowApplication struct {
 	layout *rowchange.Layout
 	// generatedRowid is what the next call of Config.ChooseRowid receives as the logged value, or 0.
 	generatedRowid int64
-	// hasHiddenRowids says that no client sees a generated rowid, so it is enough that the logged one is free.
-	hasHiddenRowids bool
+	// isPostgres also means that no client sees a generated rowid, so it is enough that the logged one is free.
+	isPostgres bool
 	// matchCount counts the changes of the running statement that equal change in their table and their old row.
 	matchCount int
 	sql        []byte
@@ -55,8 +56,12 @@ func (s *Session) isLoggingChanges() bool { return s.changeLog != nil && s.chang
 // ChangeLog is nil before StartChangeLog.
 func (s *Session) ChangeLog() *rowchange.Log { return s.changeLog }
 
-func newApplicationConflict(table, reason string) *query.Error {
-	return query.NewError(query.ClassConflict, "could not serialize access: the changes to table %q cannot be applied, because %s", table, reason)
+func (a *rowApplication) newConflict(reason string) *query.Error {
+	subject := "table " + strconv.Quote(a.change.Table)
+	if a.isPostgres { // The clients of a PostgreSQL database do not know that name.
+		subject = "a table"
+	}
+	return query.NewError(query.ClassConflict, "could not serialize access: the changes to %s cannot be applied, because %s", subject, reason)
 }
 
 // ApplyChanges repeats the changes that source has made in another session, which encoded holds as a rowchange.Log.
@@ -68,7 +73,7 @@ func (s *Session) ApplyChanges(source *query.Statement, environment *Environment
 	}
 	defer s.RecoverPanic(&failure)
 	s.host.setEnvironment(environment)
-	s.lastRunTraits, s.application.change.Table, s.application.hasHiddenRowids = 0, "", source.IsPostgres()
+	s.lastRunTraits, s.application.change.Table, s.application.isPostgres = 0, "", source.IsPostgres()
 	s.Changes.Subscribe(&s.application)
 	s.Moves.StartStatement()
 	applyAll := func() (err error) {
@@ -96,7 +101,7 @@ func (s *Session) applyChange(source *query.Statement) error {
 		return err
 	}
 	if err != nil || layout.Hash != a.change.LayoutHash {
-		return newApplicationConflict(a.change.Table, "its definition has changed")
+		return a.newConflict("its definition has changed")
 	}
 	a.sql = append(a.sql[:0], appliedStatementPrefix...)
 	if !source.IsPostgres() && strings.Contains(getMarkers(source.SQL), translate.RetiresKeysMarker) {
@@ -114,9 +119,9 @@ func (s *Session) applyChange(source *query.Statement) error {
 	}
 	switch {
 	case err != nil && query.GetClass(err) == query.ClassSQL && !s.WasInterrupted():
-		return newApplicationConflict(a.change.Table, "of a concurrent write: "+err.Error())
+		return a.newConflict("of a concurrent write: " + err.Error())
 	case err == nil && a.matchCount != 1:
-		return newApplicationConflict(a.change.Table, "a concurrent write has changed one of the rows")
+		return a.newConflict("a concurrent write has changed one of the rows")
 	}
 	return err
 }

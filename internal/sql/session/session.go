@@ -179,7 +179,7 @@ func Open(config Config) (*Session, error) {
 		chooseRowid = func(table string, candidate int64) int64 {
 			logged := s.takeLoggedRowid(table)
 			chosen := config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), logged)
-			if logged != 0 && s.application.layout != nil && s.application.hasHiddenRowids {
+			if logged != 0 && s.application.layout != nil && s.application.isPostgres {
 				chosen = logged
 			}
 			s.Moves.RecordGeneratedRowid(table, chosen)

@@ -418,3 +418,20 @@ func TestSkippedInsertWaitsForTheRemovalOfTheExistingRow(t *testing.T) {
 		}
 	}
 }
+
+func TestIncrementHoldsNoRowWhileItWaitsForItsTable(t *testing.T) {
+	t.Parallel()
+	run := interleaving{node: newTestNode(t)}
+	run.database = run.node.CreateDatabase("shop", "CREATE TABLE counter (id integer PRIMARY KEY, total integer)", "INSERT INTO counter SELECT generate_series(1, 16), 0")
+	for id := 1; id <= 16; id++ { // The keys of rows are hashes, so some precede that of the table.
+		migration, adder := new(run.node.beginReadCommitted()), new(run.node.beginReadCommitted())
+		run.runStatement(migration, "LOCK TABLE counter")
+		_, getResult := run.node.startCall(func() string {
+			return run.runStatement(adder, fmt.Sprint("UPDATE counter SET total = total + 1 WHERE id = ", id))
+		})
+		requireEqual(t, run.runStatement(migration, "UPDATE counter SET total = 0"), formatOutcome("", 16, nil))
+		migration.mustCommit()
+		requireEqual(t, getResult(), formatOutcome("", 1, nil))
+		adder.mustCommit()
+	}
+}

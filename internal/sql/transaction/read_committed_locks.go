@@ -72,15 +72,21 @@ func (t *Transaction) waitForConflictingRowsLocked(requests []rowlock.Request) e
 	return err
 }
 
+// isIncrementedRow reports whether requests belong to an increment, which lists its row first and its table last, and index is that of the row.
+func isIncrementedRow(requests []rowlock.Request, index int) bool {
+	row, table := requests[0], requests[len(requests)-1]
+	return index == 0 && row != table && row.Mode == rowlock.ModeCommutative && table.Mode == rowlock.ModeCommutative && row.Key&rowlock.TableMask == table.Key&rowlock.TableMask
+}
+
 // waitForRequestsLocked takes the locks of tables first. It retains no connection and no changed page.
 func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total rowlock.Grant, _ error) {
 	t.discardCopyLocked()
 	t.disconnectLocked()
 	total.HasWaited = true
-	for _, mode := range [...]rowlock.Mode{rowlock.ModeCommutative, rowlock.ModeExclusive, rowlock.ModeShared} {
+	for step, mode := range [...]rowlock.Mode{rowlock.ModeCommutative, rowlock.ModeCommutative, rowlock.ModeExclusive, rowlock.ModeShared} {
 		var keys []rowlock.Key
-		for _, request := range requests {
-			if request.Mode == mode {
+		for index, request := range requests {
+			if request.Mode == mode && (step == 1) == isIncrementedRow(requests, index) {
 				keys = append(keys, request.Key)
 			}
 		}
