@@ -2,7 +2,7 @@
 
 Status: current
 
-Release 0.3.0 replaced the priority lock described here by `rowid-reservation.md` and `row-locks.md`. The [last section](#speed-without-the-priority-lock) has the results.
+Release 0.3.0 replaced the priority lock described here by `rowid-reservation.md` and `row-locks.md`. The [last section](#speed-without-the-priority-lock) has the results. A commit no longer repeats every query ([commit-path.md](commit-path.md)), and there is a second level ([read-committed.md](read-committed.md)).
 
 ## Problem
 

@@ -2,6 +2,8 @@
 
 Status: current
 
+This entry covers the serializable level. [read-committed.md](read-committed.md) adds shared locks and locks of values.
+
 ## Problem
 
 Validation alone starves a read-modify-write of a busy row: 0 commits in 1,687 attempts in the model of `interactive-transactions.md`. Clients without a retry loop also need `FOR UPDATE`. SQLite has neither row locks nor a way to report the rows that a query read.

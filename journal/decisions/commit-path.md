@@ -1,0 +1,110 @@
+# What a transaction costs the leader
+
+Status: current
+
+## Problem
+
+Release 0.5.0 had three costs that grew without a bound. A commit repeated every query on the one writer. Each open
+transaction owned an instance of SQLite with its own schema. Nothing limited the transactions that shared the processors and
+the row locks. With 1,400 tables all writes stopped.
+
+## Results
+
+Three nodes with 8 hardware threads each and a driver with 8, on one quiet AMD EPYC host. PostgreSQL 15 had 8 threads for its
+primary and two standbys together, and committed on one standby. Each figure is the median of three runs of 2 to 4 s, which show
+no long tail. The data fits in memory. The loads come from a model-written driver that is not in this repository; `orders` has the
+transactions and the mix of TPC-C, with about 27 statements each and 64 warehouses. These figures are of the database `quorate`.
+
+| Load | 0.5.0 | Now | PostgreSQL |
+|---|---|---|---|
+| A 2 ms query and an insert, 8 connections, per s | 229 | 1,764 | 1,871 |
+| Other writes meanwhile, of 2,000 per s; their p99 in ms | 1,060; 971 | 1,969; 5.7 | 1,982; 9.8 |
+| The same with a 20 ms query | 15 | 320 | 373 |
+| Other writes meanwhile | 108; 1,310 | 1,982; 11.6 | 1,978; 10.5 |
+| `orders`, 64 connections, per s | 3,216 (2,794 to 3,414) | **2,727** (2,614 to 2,846) | 2,647 |
+| `orders` on 2,000 connections with a timeout of 1 s, during a burst of 50,000 per s for 4 s | 0 to 500; each run had an election | 2,800 to 3,300, none | Not run |
+| The same, 3 s after the burst, when 2,000 arrive per s | 0 | Works off the backlog at that rate | |
+| Updates of 20; of all 2,000 tables, per s | 0 in an earlier run | 51,400; 44,900 | |
+| Transactions on 20; on all 2,000 tables | 0 in an earlier run | 24,100; 14,100 | |
+| p99 in ms of 3,000 transactions per s beside two `CREATE TABLE` a second, with 2,000 tables | | **304** (239 to 749) | |
+
+The driver discards an arrival that has waited a second for a connection, so in the burst the leader sees 2,000 busy clients.
+
+## Where the time of `orders` goes
+
+At 64 connections the leader uses 7.4 of its 8 threads, so the limit is its CPU time: 2.7 ms for a transaction. Running each
+statement once inside SQLite takes about a quarter of that, and one read and one write of the socket for each statement about a
+fifth. Those alone would permit about 6,000 per s. One transaction takes 20 ms, and the slowest 1% take 71 ms; those
+were not traced.
+
+| Threads of the leader | 0.5.0 | Now | Read committed |
+|---|---|---|---|
+| Transactions per s | 3,216 | 2,727 | 2,060 |
+| Statements of open transactions | 2.40 | 3.02 | 3.29 |
+| Writer | 0.80 | 0.59 | 0.60 |
+| System calls | 1.74 | 1.68 | 1.54 |
+| Protocol, routing, log, scheduler | 2.5 | 2.1 | 1.9 |
+
+| Mean for one transaction, in ms | Now | Read committed |
+|---|---|---|
+| Admission and BEGIN | 0.02 | 0.05 |
+| Statements on the leader, with waits for locks | 1.7 | 11.5 |
+| Confirmations of the leader | 0.66, one | 8.2, fifteen, mostly inside the line above |
+| From the arrival at the writer until sealed | 0.88 | 0.68 |
+| Replication, of which the disk takes 0.43 | 1.4 | 1.3 |
+| The rest: 27 round trips, and the queue for a thread | About 19 | About 17 |
+
+## Validating a read
+
+| Option | 2 ms query | 20 ms query | Other writes beside the latter | `orders` |
+|---|---|---|---|---|
+| Repeat every query on the writer (0.5.0; for `orders`, the new code) | 229 | 15 | 108 | 2,748 |
+| By page, and repeat a changed query beside the writer | 1,429 | 65 | 759 | 2,640 |
+| **Also by range of rowids and column, for expensive queries** | 1,764 | 320 | 1,982 | 2,727 |
+
+By page, a long query on a busy table has changed again by the time it has been repeated, and ends on the writer after all. Cheap
+queries stay with pages, because comparing rows costs as much as repeating them. The columns come from the compiled program:
+SQLite's authorizer does not report those of `USING`. Validation does not speed up `orders`, whose writer was not the limit.
+
+## Borrowing a connection for each statement
+
+Between statements a transaction is a version and its changed pages. Connections then follow the statements that run at once,
+so a burst opens none, and a schema change reaches few.
+
+**This costs `orders` about 15% at 64 connections.** In a profile, ending and resuming SQLite's transaction takes 8% of the leader's
+time, and reading pages into an emptied cache 7%. On four shared cores it had seemed a gain of 10%, which the quiet host did
+not confirm; the two builds differ in more than this, so the attribution rests on the profile. The next step is to leave the copy
+attached to an idle connection until another transaction needs that one.
+
+## Admission
+
+| Signal | Goodput in the burst |
+|---|---|
+| None | 2,100 |
+| Tasks that wait for a worker | 3,100 |
+| **Also congested waits for locks** | 3,100 |
+
+No count is limited, because a transaction that waits for its client costs nothing. The first signal failed on a slower machine,
+where it left 1,000 transactions waiting for locks beside idle processors. With four warehouses and 1,000 connections, one run each
+on shared cores:
+
+| Rule | Timeouts in 8 s | Goodput |
+|---|---|---|
+| Processors only | 4,469 | 310 |
+| Also stop while many waits are for a holder that waits itself | 2,100 | 350 |
+| Also raise the limit gradually, since a new transaction waits only after some statements | 83 | 400 |
+
+Through followers the holders were slow without waiting, so one long wait for each lock counts too. Counting every wait was
+rejected: the queue of one busy row would delay all other transactions.
+
+If the nodes share their cores with other programs, a saturated leader stays below 80% utilization, counts as slow and hands over.
+That happened in most bursts on four shared cores, and in none of the 15 with separate ones.
+
+## Large schemas
+
+Loading the schema counted as the work of a write, which then became a job, and the interruption closed the session. Now it does
+not count, the session survives, one index of the definitions serves all sessions, and the caches evict. SQLite also rebuilt its
+hash table at each insertion, because the allocator reported 129 buckets for 128: 2,000 tables load in 27 ms, not 156.
+
+Each connection still parses the whole schema after each change, which is the p99 of 304 ms above. SQLite's schema lives in the
+memory of one instance and cannot be shared. Applying only the changed definitions to a loaded schema would remove it.

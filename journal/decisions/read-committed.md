@@ -1,0 +1,63 @@
+# Read committed
+
+Status: current
+
+## Problem
+
+Applications for PostgreSQL assume that a transaction waits and does not fail, and have no retry loop. Under validation, one that
+read a busy row needed 21 retries, and `SKIP LOCKED` served one worker at a time. The package `transaction` documents the design.
+
+## Options
+
+These were compared by reasoning. Only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What does the commit repeat? | The changed rows, with a hash of each old row | The statements: a write that reads unlocked rows would change other rows than it reported |
+| Where do uncommitted rows live? | In private pages, rebuilt from the log on a newer version | In the shared tree with visibility rules: a second storage engine |
+| When does a statement lock? | After it has run, with its result withheld | During it: the wait would occupy a connection, and could not move to a newer version |
+| How does a statement see later commits? | It moves only if a page that it read has changed | Moving before each statement, which is quadratic in every transaction |
+| Busy counters | An increment shares its lock until a later statement depends on it | Locking as PostgreSQL does, which gives its 674 per s below |
+| Locks at a leader change | Taken again from the client's node, and refused if anyone may have used them | Replicating each lock, at a commit for each statement |
+
+One recorder (`rowchange`) replaced the six row hooks first, because the log of rows and the keys of locks are two more consumers.
+
+## Results
+
+The conditions are those of [commit-path.md](commit-path.md). Release 0.5.0 is serializable. The others are at read committed.
+
+| Load, per s | 0.5.0 | Now | PostgreSQL 15 |
+|---|---|---|---|
+| Read one of ten busy rows, work 5 ms, insert; 32 connections | 183, with 22 retries each | 3,962 | 4,085 |
+| Queue with `SKIP LOCKED` and 10 ms of work; 32 connections | 81 | 2,252 | 2,327 |
+| `orders` that selects all columns, 10 warehouses | 1,497, with 0.06 retries each | 1,922 | 2,309 |
+| `orders`, 64 warehouses | 3,216 | **2,060** | 2,647 |
+| pgbench's TPC-B at scale 1, 64 clients | 14,958 | 10,041 | 674 |
+| `orders` in a burst of 24 times the peak on 2,000 connections: at the leader; on all nodes | 0 to 500 | 2,100; 2,300 | |
+
+No transaction at read committed was retried outside the burst. A query that locks nothing confirms the leader, 15 times in each
+of `orders`, which is the largest difference from the serializable level. A lease on the leadership would remove it, but would make
+reads depend on clocks.
+
+## Checks
+
+`TestPostgreSQLPermitsEachHistoryAtReadCommitted` replays seeded histories with leader changes on PostgreSQL, which must give the
+same results without waiting. It passes 400 seeds, and fails under the mutations `SkipRowLocks` and `SkipStatementValidation`. It found:
+
+- no table lock for a write of no rows, or through a cascade;
+- a change of a key from NULL that did not wait for `FOR KEY SHARE`;
+- an increment that lost its exclusive lock at a leader change;
+- a false conflict for a transaction that replaced the newest row of a table without an integer key.
+
+A model reviewer then ran applications' patterns against both servers, and found what the generator lacks: schema changes that did
+not wait for writers, `ON CONFLICT DO NOTHING` that skipped a row whose deletion was open, and two false deadlocks of increments.
+These are fixed. **Wrong guess: that a plain insert does not depend on an earlier increment.** Its foreign key shares another row.
+
+## Remaining
+
+[sql.md](../../docs/sql.md#differences-from-postgresql) lists the differences. The order of their importance:
+
+1. [Long transactions are quadratic](../bugs/read-committed-1.md).
+2. [A deferred foreign key that is violated for a moment ends read committed](../bugs/read-committed-2.md).
+3. A violation does not wait for the transaction that is removing its cause. It needs the conflicting row, which SQLite does not report.
+4. The fault harness has no workload at this level.
