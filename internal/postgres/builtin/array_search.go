@@ -55,7 +55,7 @@ func findPositions(_ *Call, a []Value, findsAll bool) (Value, error) {
 		return Value{}, nil
 	case len(array.Dimensions()) > 1:
 		return Value{}, newRefusal("searching for elements in multidimensional arrays is not supported")
-	case len(a) == 3 && isNull(a[2]) && len(array.Elements) > 0:
+	case len(a) == 3 && isNull(a[2]) && len(array.Elements) > 0 && (!isNull(a[1]) || hasNullElement(a[0])):
 		return Value{}, query.NewSQLError(sqlstate.NullValueNotAllowed, "initial position must not be null")
 	}
 	var positions []Value

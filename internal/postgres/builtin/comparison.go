@@ -46,6 +46,9 @@ func (t *table) addComparisons() {
 		if !isComparison || !isSupported || getEncodingFamily(operator.Left) != getEncodingFamily(operator.Right) {
 			continue
 		}
+		if operator.Left == types.OIDVector && holds[0] != holds[2] { // Unlike arrays, these are ordered by their length first.
+			continue
+		}
 		f := operator.Function
 		f.Native, f.NeedsTypes = name, false
 		f.Scalar = func(_ *Call, a []Value) (Value, error) {

@@ -22,8 +22,9 @@ import (
 )
 
 var (
-	referenceSeed = flag.Uint64("seed", 1, "the seed of the arguments")
-	callCount     = flag.Int("calls", 60, "the number of calls of each function")
+	referenceSeed    = flag.Uint64("seed", 1, "the seed of the arguments")
+	mutatesArguments = flag.Bool("mutate", false, "change one character in half of the arguments")
+	callCount        = flag.Int("calls", 60, "the number of calls of each function")
 )
 
 // reference is a session of PostgreSQL, and a Call with the same settings.
@@ -175,6 +176,9 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 		text := generateSample(r.random, t)
 		if text == "" || r.random.IntN(3) > 0 {
 			text = candidates[r.random.IntN(len(candidates))]
+		}
+		if *mutatesArguments && r.random.IntN(2) == 0 {
+			text = mutateSample(r.random, text)
 		}
 		if strings.Contains(f.Name, "regex") && t == types.Text && index < 2 && r.random.IntN(3) > 0 {
 			text = []string{mutateSample(r.random, []string{"abcabc", "aab bca", "aaa", "abab c"}[r.random.IntN(4)]), generatePattern(r.random, 2)}[index]

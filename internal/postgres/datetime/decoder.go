@@ -3,6 +3,9 @@ package datetime
 import (
 	"errors"
 	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // parts is a set of the parts of a moment. Input may give each only once.
@@ -18,7 +21,6 @@ const (
 	partMeridiem
 	partEra
 	partWeekday
-	partDaylight
 	partsDate = partYear | partMonth | partDay
 )
 
@@ -62,7 +64,7 @@ func (d *decoder) decode(fields []field) (m moment, err error) {
 		switch d.prefix = ""; {
 		case prefix == "j":
 			err = d.decodeJulianDay(f.text)
-		case prefix != "" && (f.kind == fieldWord || f.kind == fieldSigned):
+		case prefix != "" && !isDigit(f.text[0]):
 			err = errSyntax
 		case f.kind == fieldCompound:
 			err = d.decodeCompound(f.text, prefix == "t" || !mayBeDate)
@@ -103,7 +105,6 @@ func (d *decoder) finish() (m moment, err error) {
 		}
 	}
 	m.time, m.hasOffset = d.clock.getMicroseconds(), d.seen&partZone != 0
-	isZoneFixed := d.namedZone.isFixed() && d.abbreviation.zone == nil
 	switch {
 	case d.seen&partsDate == partsDate:
 		m.date = MakeDate(d.year, d.month, d.day)
@@ -115,7 +116,7 @@ func (d *decoder) finish() (m moment, err error) {
 	switch {
 	case d.clock.hour > 24 || m.time > Day:
 		return m, errFieldOverflow
-	case err != nil, d.isTimeOnly && d.seen&partTime == 0, d.seen&partDaylight != 0 && (!m.hasOffset || !isZoneFixed || d.namedZone != nil):
+	case err != nil, d.isTimeOnly && d.seen&partTime == 0:
 		return m, errSyntax
 	case d.namedZone != nil:
 		m.offset = d.namedZone.FindLocalOffset(m.date, m.time)
@@ -328,8 +329,7 @@ func (d *decoder) decodeWord(word string) error {
 		d.isBC = word == "bc"
 		return d.addParts(partEra)
 	case "dst":
-		d.abbreviation.offset += 3600
-		return d.addParts(partDaylight)
+		return query.NewSQLError(sqlstate.FeatureNotSupported, "the time zone modifier DST is not supported")
 	case "allballs":
 		return d.addParts(partTime | partZone)
 	case "now":

@@ -90,8 +90,6 @@ func (s *intervalSum) addFields(fields []field, syntax IntervalSyntax) error {
 			text = "-" + text
 		}
 		switch {
-		case text == "at" || text == "on":
-			continue
 		case f.kind == fieldWord:
 			if unit = FindUnit(text); needsNumber || unit == UnitNone || unit == UnitQuarter || unit > UnitMillennium {
 				return errSyntax

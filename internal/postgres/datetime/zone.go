@@ -129,7 +129,7 @@ var getPOSIXPattern = sync.OnceValue(func() *regexp.Regexp {
 
 func parsePOSIXZone(name string) *Zone {
 	match := getPOSIXPattern().FindStringSubmatch(name)
-	if match == nil {
+	if match == nil || name[0] == ':' {
 		return nil
 	}
 	offset, unit := 0, 3600
