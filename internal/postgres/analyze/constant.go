@@ -40,10 +40,10 @@ func analyzeConstant(s *scope, node *ast.A_Const) (constant *ir.Const) {
 		constant = newUntypedLiteral(value.Sval.GetSval())
 	case *ast.A_Const_Boolval:
 		return newBoolean(value.Boolval.GetBoolval())
+	case *ast.A_Const_Bsval:
+		text := value.Bsval.GetBsval()
+		return &ir.Const{Typed: ir.NewTyped(types.Bit), Value: requireValue(types.Bit.ParseText(s.Types, []byte(text))), Text: text}
 	default:
-		if !node.Isnull {
-			refuseFeature("type bit")
-		}
 		return newNull(ir.NewTyped(types.Unknown))
 	}
 	attachLiteral(s, constant, int(node.Location))

@@ -1,0 +1,12 @@
+select B'101', X'1F', B'', pg_typeof(B'1');
+select B'102';
+select B'101' = '101', B'101'::text, X'1F'::int, B'101'::bit(2);
+create table bt(a bit(3) default B'101', check (a <> B'000'));
+insert into bt default values returning *;
+insert into bt values (B'000');
+insert into bt values (B'0');
+select pg_get_expr(adbin,adrelid) from pg_attrdef;
+select pg_get_constraintdef(oid) from pg_constraint where conrelid='bt'::regclass;
+create view bv as select X'1F' as x;
+select pg_get_viewdef('bv');
+select * from bv;
