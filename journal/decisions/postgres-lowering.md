@@ -61,12 +61,12 @@ The first version still timed out on 9 of 73 such queries. The causes, each now 
 | Generated relational statements, 80 seeds of 200 | 40,957 statements with those that reset the tables, no difference. Earlier runs found two errors in the generated SQL, and no wrong row |
 | 28 of PostgreSQL's regression files for queries and writes | Three valid statements had wrong rows (a conjunction or two equal targets as keys of grouping sets; `DISTINCT ON` before a set-returning function). All are fixed or refused. The other differences were ties, the order of evaluation, printed definitions, error codes, and statements that only PostgreSQL refuses |
 
-`Session.Run` with parameters, in µs, one run of `BenchmarkPointStatements` before the bindings lost their allocations:
+`Session.Run` with parameters, in µs, the median of three runs of `BenchmarkPointStatements` on three busy cores (one run for the last column):
 
-| | Read | List of 4 | Update | Insert | First run of a text |
-|---|---|---|---|---|---|
-| PostgreSQL database | 2.5 | 6.0 | 3.0 | 2.6 | 56 to 210 |
-| `quorate` | 1.7 | 4.7 | 1.8 | 1.7 | 9 to 31 |
+| | Read | List of 4 | Join | Update | Insert | First run of a text |
+|---|---|---|---|---|---|---|
+| PostgreSQL database | 2.1 | 5.3 | 6.8 | 3.3 | 2.5 | 56 to 210 |
+| `quorate` | 1.7 | 4.2 | 7.3 | 2.4 | 1.4 | 9 to 31 |
 
 The PostgreSQL side includes parsing the parameter from text, which the other does in the protocol. Of a first run, the parser,
 the analyzer and the lowering take 16%, 11% and 11%, SQLite's compiler 16%, and the collector 18%.
@@ -77,7 +77,12 @@ the analyzer and the lowering take 16%, 11% and 11%, SQLite's compiler 16%, and 
 - The rows between steps are one value of at most 64 MiB. A temporary table would lift that.
 - `ON CONFLICT DO UPDATE ... WHERE false` on a row that the statement inserted succeeds, where PostgreSQL reports 21000.
 - A partial index does not serve a parameter. PostgreSQL plans again with the values.
-- `docs/postgres-queries.md` lists the refusals.
+- `DISTINCT ON` and `EXCEPT ALL` use `row_number()`, and take 11 to 14 times PostgreSQL's time.
+- PL/pgSQL copies an array at each use. 20,000 appends and reads take 5.9 s, against PostgreSQL's 6 ms.
+- The notices of a statement that fails outside of a transaction block are lost.
+- Statement triggers of a write in `WITH` fire before the row triggers of the main write; PostgreSQL fires them after.
+- `docs/postgres-queries.md` lists the refusals. Applications meet these first: `MERGE`, assigning a subscript of `jsonb` or an
+  array element in PL/pgSQL, `RETURN` bodies, `pg_temp` functions, `TRUNCATE` triggers, numeric `RANGE` offsets, `IS JSON`.
 
 ## Wrong results that a review found
 
