@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"quorate/internal/postgres/catalog"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -40,7 +41,9 @@ func (c *columnScan) fitsType(value query.Value) (fits bool) {
 	return err == nil && bytes.Equal(types.FormatValue(stored), types.FormatValue(value))
 }
 
-const storedTablesSQL = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'table' AND name NOT GLOB 'sqlite_*' ORDER BY name"
+// storedTablesSQL omits the tables of PostgreSQL databases, whose values have other stored forms.
+const storedTablesSQL = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'table' AND name NOT GLOB 'sqlite_*' AND " +
+	"name NOT GLOB '" + catalog.StoragePrefix + "*' ORDER BY name"
 
 // listTypeMismatches describes each column of table whose values do not fit its declared type.
 func listTypeMismatches(conn *sqlite.Conn, table string) (lines []string, err error) {

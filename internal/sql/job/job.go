@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,7 @@ type job struct {
 	cancel             context.CancelCauseFunc
 	stopFollowingEpoch func() bool
 	pacer              pacer
-	// lock is the job's lock while it is in effect, and lockRequest holds its blocking timeout.
+	// lock is the job's lock while it is in effect, and lockRequest, unless nil, holds its blocking timeout.
 	lock        *writer.TableLock
 	lockRequest *query.Request
 	// rows is set if the job runs a client's statements.
@@ -70,7 +71,7 @@ func (j *job) checkCanceled() *query.Error {
 	if j.ctx.Err() != nil {
 		return getCancellation(j.ctx)
 	}
-	if j.lock != nil {
+	if j.lock != nil && j.lockRequest != nil {
 		return j.epoch.CheckBlockingTimeout(j.lock, j.lockRequest)
 	}
 	return nil
@@ -171,10 +172,17 @@ func (j *job) waitForRows() error {
 func (j *job) lockTables(head *writer.Head, tables map[string]bool, request *query.Request) {
 	previous := j.lock
 	j.lock, j.lockRequest = writer.NewTableLock(tables, previous), request
+	if request.BlockingTimeout == 0 && slices.ContainsFunc(request.Statements, isPostgresSchemaChange) {
+		j.lockRequest = nil // As in PostgreSQL, the writes to the tables wait until the change ends.
+	}
 	head.AddTableLock(j.lock)
 	if previous != nil {
 		head.RemoveTableLock(previous)
 	}
+}
+
+func isPostgresSchemaChange(statement query.Statement) bool {
+	return statement.IsPostgres() && statement.Analysis.ChangesSchema
 }
 
 func (j *job) unlockTables(head *writer.Head) {

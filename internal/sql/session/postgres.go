@@ -55,9 +55,10 @@ func (f *findings) recordReservedName(action sqlite.Action, first, second string
 	}
 }
 
-// usesReservedName also searches the text of ALTER TABLE, because the authorizer does not receive a new name.
+// usesReservedName also searches the text of a definition, because the authorizer receives neither a new name nor the
+// tables that a foreign key, a view, a trigger or a virtual table will use.
 func (r *scriptRun) usesReservedName(statement *preparedStatement) bool {
-	return statement.usesReservedName || statement.alteredTable != "" && strings.Contains(strings.ToLower(r.binder.source.SQL), catalog.StoragePrefix)
+	return statement.usesReservedName || statement.traits&TraitChangesSchema != 0 && strings.Contains(strings.ToLower(r.binder.source.SQL), catalog.StoragePrefix)
 }
 
 func (s *Session) getExecutor() *engine.Executor {
@@ -124,6 +125,7 @@ func (r *scriptRun) runPostgres() (failure error) {
 	defer func() {
 		s.SetEnvironment(nil)
 		r.hasSavepoint = connection.run.hasSavepoint
+		connection.closeIdleQueries()
 		*connection = postgresConnection{session: s}
 	}()
 	r.outcome, failure = executor.Run(connection.source, &inputs, r.results)

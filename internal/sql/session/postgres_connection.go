@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strings"
 
 	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
@@ -19,7 +20,11 @@ type postgresConnection struct {
 	step query.Statement
 	// schemaCookie is SQLite's at engine.AccessSchema.
 	schemaCookie int64
+	// idleQueries holds, by text, the compiled queries of ForEachRow that are not running. A function may repeat one for each row.
+	idleQueries map[string]*sqlite.Statement
 }
+
+const maxIdleQueryCount = 32
 
 var traitsByAccess = [...]Traits{
 	engine.AccessRows:        TraitWrites,
@@ -95,12 +100,14 @@ func (c *postgresConnection) ForEachRow(sql string, parameters []query.Value, vi
 	running := s.host.findings
 	defer func() { s.host.findings = running }()
 	s.host.findings = findings{}
-	return s.RunNested(func() error {
-		statement, err := s.Prepare(sql)
-		if err != nil {
-			return err
+	return s.RunNested(func() (err error) {
+		statement := c.idleQueries[sql]
+		if delete(c.idleQueries, sql); statement == nil {
+			if statement, err = s.Prepare(sql); err != nil {
+				return err
+			}
 		}
-		defer statement.Close()
+		defer c.releaseQuery(sql, statement, len(parameters) > 0)
 		defer statement.Reset()
 		for err = bindValues(statement, parameters); err == nil; {
 			var row []query.Value
@@ -111,6 +118,25 @@ func (c *postgresConnection) ForEachRow(sql string, parameters []query.Value, vi
 		}
 		return err
 	})
+}
+
+// releaseQuery keeps statement until the end of runPostgres if it is likely to run again.
+func (c *postgresConnection) releaseQuery(sql string, statement *sqlite.Statement, hasParameters bool) {
+	if c.source == nil || !hasParameters || !strings.HasPrefix(sql, "SELECT ") || c.idleQueries[sql] != nil || len(c.idleQueries) == maxIdleQueryCount {
+		statement.Close()
+		return
+	}
+	if c.idleQueries == nil {
+		c.idleQueries = map[string]*sqlite.Statement{}
+	}
+	c.idleQueries[sql] = statement
+}
+
+func (c *postgresConnection) closeIdleQueries() {
+	for _, statement := range c.idleQueries {
+		statement.Close()
+	}
+	c.idleQueries = nil
 }
 
 // HasTable implements engine.Connection.

@@ -61,6 +61,7 @@ func TestSQLiteDialectCannotUsePostgresTables(t *testing.T) {
 		"ALTER TABLE @ ADD x", "ALTER TABLE @ RENAME TO mine", "CREATE INDEX i ON @ (c2)", "CREATE TRIGGER g AFTER INSERT ON @ BEGIN SELECT 1; END",
 		"CREATE VIEW v AS SELECT * FROM @; SELECT * FROM v", "DELETE FROM QUORATE_PG_CATALOG", "CREATE TABLE quorate_pg_99999 (a)",
 		"ALTER TABLE plain RENAME TO quorate_pg_99999", "SELECT pg_call_volatile(1574, 16388)", "SELECT * FROM quorate_rows(x'00')",
+		"CREATE VIRTUAL TABLE words USING fts5(c2, content='@')",
 		"CREATE TABLE child (a REFERENCES @); INSERT INTO child VALUES (1)", "CREATE TABLE checked (a CHECK (pg_call(1, a)))",
 	} {
 		if result := node.executeAtomic(strings.ReplaceAll(sql, "@", table)); !strings.Contains(result, "not available in database quorate") {
