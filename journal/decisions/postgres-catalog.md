@@ -15,6 +15,9 @@ Status: in progress
 | Which row violated a constraint? | SQLite logs the failing instruction while its registers hold the row | A `CHECK` that captures each row costs every write, and a second run needs a journal |
 | Which foreign key? | Writes that can violate one record their keys, and a failure looks them up | `foreign_key_check` scans the table on the writer |
 | `pg_catalog` | Go functions with PostgreSQL's OIDs and columns, also for the views | Views in SQL would print every definition before filtering |
+| Where is a domain checked? | In a cast, which runs the checks as a nested query | A `CHECK` in each table would miss casts, arguments and variables |
+| Does the blocking timeout stop a table rewrite? | Only if the session sets it. The lock delays just the writes to its tables, and other schema changes | With the default of 1 s, no rewrite of a large table finishes under a steady trickle of writes |
+| `EXPLAIN` | SQLite's plan with the catalog's names, and no time | A transaction repeats its statements and compares their rows, so a time would fail its commit |
 
 ## Catalog queries with 2,000 tables
 
@@ -41,6 +44,11 @@ the searches by rowid, so that must not be an ordinal.
 - `BenchmarkDialects` on three cores, beside the database `quorate`: a point read takes 0.64 against 0.46 µs, and an update 5.4 to 6.2 against 4.5 to 5.2 µs.
 - `pgbench -i -s 10` on one node takes 10.5 s. `COPY` costs 2.3 µs a row, but runs in the transaction, then on the writer until that gives up, and then as a job.
   Turning the primary key into the rowid takes 3.5 s, of which 2 s is an abandoned attempt on an idle writer.
+- pgbench's TPC-B script on three nodes that share three cores with it, through a follower, 8 clients, scale 5: 535 to 612 transactions a second. With the leader
+  killed and wiped, none of 5,520 failed, the balances matched the history, and `quorate verify` passed.
+- A domain with a regular expression costs 24 µs a row if its query is compiled for each, and 3.6 µs with the compiled query kept for the statement.
+- Django's own suites, with an ICU collation and `pgcrypto` removed from their models. The schema, introspection, constraint and index suites: 9 errors in 420 tests.
+  The query suites: 112 in 2,124, of which 77 followed from `EXPLAIN`, then refused, and 20 from `JSON_OBJECT` and `JSON_ARRAY`. Its `EXPLAIN` test also needs XML and YAML.
 - An expression in SQLite's schema runs without a catalog, in an index build and in the check of a restore. One with an enum's OID failed there, so the lowering
   passes `float8` instead.
 
@@ -50,7 +58,9 @@ the searches by rowid, so that must not be an ordinal.
    table fails. `WHERE`, `DEFAULT` and `ON_ERROR` are refused.
 2. The main job has not run in a PostgreSQL database.
 3. `NOT VALID` and `VALIDATE CONSTRAINT` are accepted, but a validation or a rewrite of a large table is a long write.
-4. Two transactions that define objects in one database conflict if their results show OIDs. `LOCK TABLE` has only `ACCESS SHARE`.
-5. Domains, composite types, `EXPLAIN`, temporary tables, `GRANT`, `LISTEN`, temporary duplicates in deferrable unique keys, the size functions,
-   `CREATE EXTENSION` for `pgcrypto` and `uuid-ossp`, `CREATE DATABASE ... TEMPLATE`, the schema `sqlite`, and `quorate migrate`.
+4. Two transactions that define objects in one database conflict if their results show OIDs.
+5. `GRANT`, temporary tables, `LISTEN`, composite types, temporary duplicates in deferrable unique keys, the size functions,
+   `CREATE DATABASE ... TEMPLATE`, the schema `sqlite`, and `quorate migrate`.
 6. `pg_type` lacks the row types of the catalog's own relations and the domains of `information_schema`. `pg_proc` lacks the functions with `internal` arguments.
+7. Small differences: 23503 names no constraint if `SET DEFAULT` sets the key that is being deleted; `ON UPDATE CASCADE` does not copy a change of scale, such as 1.0 to 1.00;
+   `pg_proc` lacks the functions of extensions, and `pg_extension` lacks `plpgsql`.

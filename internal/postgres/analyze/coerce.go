@@ -65,6 +65,9 @@ func requireSupported(function *builtin.Function) *builtin.Function {
 // tryCoerce converts expression to target, or returns nil if context permits no such cast. An untyped constant or
 // parameter is changed in place.
 func tryCoerce(s *scope, expression ir.Expr, target ir.Typed, context builtin.CastContext) ir.Expr {
+	if target.Type.Base != nil {
+		return coerceToDomain(s, expression, target.Type, context)
+	}
 	converted := convertType(s, expression, target, context)
 	if converted == nil || target.Modifier < 0 || converted.GetType().Modifier == target.Modifier {
 		return converted
@@ -72,10 +75,31 @@ func tryCoerce(s *scope, expression ir.Expr, target ir.Typed, context builtin.Ca
 	return &ir.Cast{Typed: target, Operand: converted, Method: ir.CastModifier, IsExplicit: context == builtin.CastExplicit}
 }
 
+// coerceToDomain also checks an assigned value that has the type already, because a client or a record may have supplied it.
+func coerceToDomain(s *scope, expression ir.Expr, domain *types.Type, context builtin.CastContext) ir.Expr {
+	if expression.GetType().Type.OID == domain.OID && (context == builtin.CastImplicit || ir.IsDomainCast(expression)) {
+		return expression
+	}
+	if parameter, isParameter := expression.(*ir.Parameter); isParameter && parameter.Type == types.Unknown {
+		s.parameters.assignType(parameter, domain)
+	}
+	converted := tryCoerce(s, expression, ir.Typed{Type: domain.Base, Modifier: domain.BaseModifier}, context)
+	if converted == nil {
+		return nil
+	}
+	if cast, isCast := converted.(*ir.Cast); isCast && converted != expression && cast.Method == ir.CastRelabel {
+		converted = cast.Operand
+	}
+	return &ir.Cast{Typed: ir.NewTyped(domain), Operand: converted, Method: ir.CastDomain, IsExplicit: context == builtin.CastExplicit}
+}
+
 func convertType(s *scope, expression ir.Expr, target ir.Typed, context builtin.CastContext) ir.Expr {
 	source := expression.GetType().Type
 	if source.OID == target.Type.OID || overload.AcceptsUnchanged(source, target.Type) {
 		return expression
+	}
+	if element := target.Type.Element; element != nil && element.Base != nil {
+		refuseFeature("a conversion to an array of the domain %s", element)
 	}
 	cast := &ir.Cast{Typed: ir.NewTyped(target.Type), Operand: expression, Method: ir.CastText, IsExplicit: context == builtin.CastExplicit}
 	switch operand := expression.(type) {

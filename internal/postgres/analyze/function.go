@@ -63,6 +63,9 @@ func (site *callSite) listCandidates(s *scope) (candidates []functionCandidate) 
 	case catalog.InformationSchemaOID:
 		functions = slices.Clip(builtin.FindFunctions(site.schemaName + "." + site.name))
 	}
+	for _, extension := range s.Scope.ResolveExtensions(site.schemaName) {
+		functions = append(functions, builtin.FindFunctions(extension.Name+"."+site.name)...)
+	}
 	for _, routine := range s.Scope.ResolveRoutines(site.schemaName, site.name) {
 		functions = append(functions, DescribeRoutine(s.Scope.Database, routine))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/types"
@@ -121,7 +122,12 @@ func buildDefault(s *scope, column *catalog.Column) ir.Expr {
 		storedScope, value := s.analyzeStored(column.Default, nil)
 		return coerceToColumn(storedScope, value, columnType, column.Name)
 	}
-	return newNull(columnType)
+	if columnType.Type.Base == nil {
+		return newNull(columnType)
+	}
+	domain := s.Scope.FindTypeByOID(column.Type).Domain
+	value := buildDefault(s, &catalog.Column{Name: column.Name, Type: domain.Base, Modifier: domain.Modifier, Default: domain.Default})
+	return coerceToColumn(s, value, columnType, column.Name)
 }
 
 func newGeneratedError(column *catalog.Column, format string) *query.Error {
@@ -161,6 +167,11 @@ func analyzeAssignments(s *scope, target *ir.Source, nodes []*ast.Node) (assignm
 		}
 		if item.Indirection == nil {
 			wholeColumns = append(wholeColumns, column)
+		}
+	}
+	for index, assignment := range assignments { // A domain over an array constrains the result of all its element assignments.
+		if domain := assignment.Value.GetType().Type; domain.Base != nil {
+			assignments[index].Value = coerceToDomain(s, assignment.Value, domain, builtin.CastAssignment)
 		}
 	}
 	return assignments

@@ -56,6 +56,8 @@ var (
 	CastArray = newHelper(16005, "cast_array", Function{IsStrict: true, NeedsTypes: true})
 	// Raise takes (SQLSTATE, message), and fails.
 	Raise = newHelper(16006, "raise", Function{Volatility: Volatile})
+	// CheckDomain takes (value, OID of a domain), and returns value unless it violates a constraint. Package engine implements it.
+	CheckDomain = newHelper(16098, "check_domain", Function{Volatility: Stable})
 	// MakeArray is ARRAY[element, ...] with at least one element. StackArrays is ARRAY[array, ...].
 	MakeArray   = newHelper(16007, "make_array", Function{NeedsTypes: true})
 	StackArrays = newHelper(16008, "stack_arrays", Function{NeedsTypes: true})

@@ -6,7 +6,7 @@ import (
 	"quorate/internal/postgres/types"
 )
 
-// GetType returns the built-in type, enum, row type or array of those with the given OID, or nil.
+// GetType returns the built-in type, user type, row type or array of those with the given OID, or nil.
 func (d *Database) GetType(oid OID) *types.Type {
 	if builtIn := types.FindByOID(oid); builtIn != nil && builtIn.Name != "" {
 		return builtIn
@@ -41,11 +41,13 @@ func (d *Database) buildType(object Object) *types.Type {
 	names := types.UserType{Name: name, SQLName: types.QuoteIdentifier(name), ArrayName: types.TruncateName("_"+name, types.MaxNameBytes)}
 	switch object := object.(type) {
 	case *UserType:
+		if names.OID, names.ArrayOID = object.OID, object.ArrayOID; object.Domain != nil {
+			return types.NewDomain(names, d.GetType(object.Domain.Base), object.Domain.Modifier)
+		}
 		labels := make([]types.EnumLabel, len(object.Labels))
 		for index, label := range object.Labels {
 			labels[index] = types.EnumLabel{Name: label.Name, Position: label.Position}
 		}
-		names.OID, names.ArrayOID = object.OID, object.ArrayOID
 		return types.NewEnum(names, labels)
 	case *Relation:
 		if object.RowType == 0 {
@@ -91,7 +93,7 @@ func (d *Database) FindDataType(schema OID, name string) *types.Type {
 	return nil
 }
 
-// ResolveDataType is ResolveRelation for a built-in type, an enum or a row type.
+// ResolveDataType is ResolveRelation for a built-in type, a user type or a row type.
 func (s Scope) ResolveDataType(schemaName, name string) *types.Type {
 	return resolveName(s, schemaName, name, s.FindDataType)
 }

@@ -41,6 +41,7 @@ const (
 	schemaNamespace namespace = iota
 	relationNamespace
 	typeNamespace
+	extensionNamespace
 	// unnamedNamespace holds the routines and triggers, whose names are not unique.
 	unnamedNamespace
 )
@@ -59,6 +60,8 @@ func getObjectName(object Object) objectName {
 		name.namespace = relationNamespace
 	case *UserType:
 		name.namespace = typeNamespace
+	case *Extension:
+		name = objectName{namespace: extensionNamespace, name: header.Name}
 	case *Routine, *Trigger:
 		name = objectName{namespace: unnamedNamespace}
 	}
@@ -76,7 +79,11 @@ func listSecondaryOIDs(object Object) []OID {
 			oids = append(oids, constraint.OID)
 		}
 	case *UserType:
-		oids = append(oids, object.ArrayOID)
+		if oids = append(oids, object.ArrayOID); object.Domain != nil {
+			for _, constraint := range object.Domain.Constraints {
+				oids = append(oids, constraint.OID)
+			}
+		}
 	}
 	return oids
 }

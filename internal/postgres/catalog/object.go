@@ -1,5 +1,7 @@
 package catalog
 
+import "slices"
+
 // OID identifies an object. It is unique in its database.
 type OID = uint32
 
@@ -18,7 +20,7 @@ var CollationNames = map[OID]string{100: "default", 950: "C", 951: "POSIX"}
 // AccessMethodOIDs holds pg_am.oid by name.
 var AccessMethodOIDs = map[string]OID{"heap": 2, "btree": 403, "hash": 405, "gist": 783, "gin": 2742, "brin": 3580, "spgist": 4000}
 
-// Object is a *Schema, a *Relation or a *UserType.
+// Object is a *Schema, a *Relation, a *UserType, a *Routine, a *Trigger or an *Extension.
 type Object interface {
 	GetHeader() *Header
 	// ListReferences returns the other objects that must exist for as long as this one does.
@@ -69,12 +71,33 @@ func (e *Expression) appendReferences(references []Reference) []Reference {
 	return append(references, e.References...)
 }
 
-// UserType is an enum type.
+// UserType is an enum or a domain.
 type UserType struct {
 	Header
 	ArrayOID OID `json:"array_oid"`
 	// Labels is sorted by Position.
 	Labels []EnumLabel `json:"labels"`
+	// Domain is nil for an enum.
+	Domain *Domain `json:"domain,omitempty"`
+}
+
+// Domain is the definition of a domain over a built-in type. Its expressions have no References.
+type Domain struct {
+	Base     OID         `json:"base"`
+	Modifier int32       `json:"modifier"`
+	Default  *Expression `json:"default,omitempty"`
+	// Constraints holds checks over UserType.NewValueTable, and at most one NOT NULL.
+	Constraints []Constraint `json:"constraints,omitempty"`
+}
+
+// IsNotNull reports whether d has the constraint NOT NULL.
+func (d *Domain) IsNotNull() bool {
+	return slices.ContainsFunc(d.Constraints, func(constraint Constraint) bool { return constraint.Kind == ConstraintNotNull })
+}
+
+// NewValueTable returns a table with the OID of the domain t, whose only column is the VALUE of its checks.
+func (t *UserType) NewValueTable() *Relation {
+	return &Relation{Header: t.Header, Kind: KindTable, Columns: []Column{{Number: 1, Name: "value", Type: t.Domain.Base, Modifier: t.Domain.Modifier}}}
 }
 
 // EnumLabel is one value of an enum type.

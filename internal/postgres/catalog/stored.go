@@ -28,13 +28,14 @@ const formatVersion = 1
 
 // The values of Row.Kind.
 const (
-	rowCatalog  = "catalog"
-	rowDatabase = "database"
-	rowSchema   = "schema"
-	rowRelation = "relation"
-	rowType     = "type"
-	rowRoutine  = "routine"
-	rowTrigger  = "trigger"
+	rowCatalog   = "catalog"
+	rowDatabase  = "database"
+	rowSchema    = "schema"
+	rowRelation  = "relation"
+	rowType      = "type"
+	rowRoutine   = "routine"
+	rowTrigger   = "trigger"
+	rowExtension = "extension"
 )
 
 // RowKey identifies a row of TableName. OID is 0 for a database, and both fields are 0 for the catalog.
@@ -100,6 +101,8 @@ func (e *Editor) getDefinition(key RowKey) (kind string, definition any) {
 		return rowRoutine, object
 	case *Trigger:
 		return rowTrigger, object
+	case *Extension:
+		return rowExtension, object
 	}
 	return "", nil
 }
@@ -177,6 +180,8 @@ func decodeObject(row *Row) (object Object, err error) {
 		object = &Routine{}
 	case rowTrigger:
 		object = &Trigger{}
+	case rowExtension:
+		object = &Extension{}
 	default:
 		return nil, fmt.Errorf("its kind is unknown")
 	}

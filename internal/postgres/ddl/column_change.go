@@ -26,12 +26,13 @@ func addTableColumn(c *change, table *catalog.Relation, definition *ast.ColumnDe
 	if applyClauses(c, oid, clauses); needsPlaceholder(table) {
 		rewriteTable(c, oid)
 	}
-	switch column := c.getRelation(oid).GetColumn(number); {
+	column := c.getRelation(oid).GetColumn(number)
+	switch isDomain := c.Scope.GetType(column.Type).Base != nil; {
 	case column.Generated != nil:
 		rewriteTable(c, oid)
-	case column.Default != nil || column.Identity != "":
+	case column.Default != nil || column.Identity != "" || isDomain:
 		value := checkResult(analyze.AnalyzeColumnDefault(c.getContext(), column))
-		if exceedsVolatility(value, builtin.Stable) {
+		if isDomain || exceedsVolatility(value, builtin.Stable) {
 			rewriteTable(c, oid)
 			c.work.conversions[catalog.Reference{OID: oid, Column: number}] = lowerExpression(value)
 		} else if row := checkResult(c.Storage.QueryRow("SELECT " + lowerExpression(value))); row != nil {

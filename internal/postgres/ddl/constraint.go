@@ -259,6 +259,14 @@ func checkForeignKeyColumns(c *change, table *catalog.Relation, constraint *cata
 	for index, number := range constraint.Columns {
 		column, referenced := table.GetColumn(number), c.getRelation(key.Table).GetColumn(key.Columns[index])
 		own, other := c.Scope.GetType(column.Type), c.Scope.GetType(referenced.Type)
+		// SQLite's actions do not check the constraints of a domain.
+		refuseIf(own.Base != nil && (key.OnDelete == catalog.ActionSetNull || key.OnUpdate == catalog.ActionSetNull || setsDefault(key) ||
+			key.OnUpdate == catalog.ActionCascade && own.OID != other.OID), "a foreign key's action that assigns a column of a domain")
+		referencedModifier := referenced.Modifier
+		if other.Base != nil {
+			referencedModifier = other.BaseModifier
+		}
+		own, other = own.GetBase(), other.GetBase()
 		areStrings := own.Category == types.CategoryString && other.Category == types.CategoryString
 		switch {
 		case own.OID == other.OID, isInteger(own.OID) && isInteger(other.OID), areStrings && (own != types.Bpchar || other == types.Bpchar):
@@ -275,7 +283,7 @@ func checkForeignKeyColumns(c *change, table *catalog.Relation, constraint *cata
 			}
 		}
 		// SQLite would copy a key without checking the range or length of the referencing column.
-		isNarrower := isInteger(own.OID) && own.Length < other.Length || column.Modifier >= 0 && (referenced.Modifier < 0 || column.Modifier < referenced.Modifier)
+		isNarrower := isInteger(own.OID) && own.Length < other.Length || column.Modifier >= 0 && (referencedModifier < 0 || column.Modifier < referencedModifier)
 		refuseIf(isNarrower && key.OnUpdate == catalog.ActionCascade, "ON UPDATE CASCADE into a column of a narrower type")
 	}
 }

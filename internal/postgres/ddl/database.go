@@ -101,12 +101,6 @@ func createSchema(c *change, statement *ast.CreateSchemaStmt) string {
 	return "CREATE SCHEMA"
 }
 
-func createExtension(c *change, statement *ast.CreateExtensionStmt) string {
-	refuseIf(statement.Extname != "plpgsql", `extension "`+statement.Extname+`"`)
-	c.failOrSkip(statement.IfNotExists, sqlstate.DuplicateObject, `extension "%s" already exists`, statement.Extname)
-	return "CREATE EXTENSION"
-}
-
 // alterOwner only resolves the name. Objects have no owners, because a user's role applies to all of them.
 func alterOwner(c *change, statement *ast.AlterOwnerStmt) string {
 	switch name := statement.Object.GetString_().GetSval(); statement.ObjectType {
@@ -116,8 +110,8 @@ func alterOwner(c *change, statement *ast.AlterOwnerStmt) string {
 		findRoutine(c, statement.Object.GetObjectWithArgs(), false)
 	case ast.ObjectType_OBJECT_DATABASE:
 		findOtherDatabase(c, name, false)
-	case ast.ObjectType_OBJECT_TYPE:
-		c.findUserType(listStrings(statement.Object.GetList().GetItems()), false)
+	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
+		c.findUserType(statement.ObjectType, listStrings(statement.Object.GetList().GetItems()), false)
 	default:
 		refuse(formatTag("ALTER", statement.ObjectType))
 	}

@@ -60,7 +60,7 @@ type definitionWriter struct {
 func (w definitionWriter) loadExpression(table *catalog.Relation, stored *catalog.Expression, target ir.Typed) ir.Expr {
 	expression := checkResult(LoadExpression(w.database, w.values, table, stored))
 	context := analyze.Context{Scope: w.database.GetExpressionScope(stored), Types: w.values}
-	return checkResult(analyze.CoerceAssignment(context, expression, target, ""))
+	return refuseDomainCast(checkResult(analyze.CoerceAssignment(context, expression, target, "")))
 }
 
 func (w definitionWriter) formatCheck(table *catalog.Relation, constraint *catalog.Constraint) string {

@@ -133,6 +133,8 @@ func (c *change) describePart(described part) string {
 	switch object := c.Scope.FindObject(described.oid).(type) {
 	case *catalog.Schema:
 		return "schema " + object.Name
+	case *catalog.Extension:
+		return "extension " + object.Name
 	case *catalog.Routine:
 		return describeRoutine(c, object)
 	case *catalog.Trigger:
@@ -233,9 +235,13 @@ func findDroppedObject(c *change, statement *ast.DropStmt, node *ast.Node) catal
 	switch {
 	case isRelation:
 		return findDroppedRelation(c, newRangeVar(listStrings(node.GetList().GetItems())), kind, statement.MissingOk)
-	case statement.RemoveType == ast.ObjectType_OBJECT_TYPE:
-		if enum := c.findUserType(listStrings(node.GetTypeName().GetNames()), statement.MissingOk); enum != nil {
-			return enum.OID
+	case statement.RemoveType == ast.ObjectType_OBJECT_TYPE || statement.RemoveType == ast.ObjectType_OBJECT_DOMAIN:
+		if userType := c.findUserType(statement.RemoveType, listStrings(node.GetTypeName().GetNames()), statement.MissingOk); userType != nil {
+			return userType.OID
+		}
+	case statement.RemoveType == ast.ObjectType_OBJECT_EXTENSION:
+		if extension := findExtension(c, node.GetString_().GetSval(), statement.MissingOk); extension != nil {
+			return extension.OID
 		}
 	case statement.RemoveType == ast.ObjectType_OBJECT_FUNCTION || statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER:
 		if object := findRoutineObject(c, statement.RemoveType, node, statement.MissingOk); object != nil {
@@ -251,8 +257,7 @@ func findDroppedObject(c *change, statement *ast.DropStmt, node *ast.Node) catal
 			return schema.OID
 		}
 	default: // No object of another kind can exist.
-		refuseIf(!statement.MissingOk || statement.RemoveType == ast.ObjectType_OBJECT_EXTENSION && node.GetString_().GetSval() == "plpgsql",
-			formatTag("DROP", statement.RemoveType))
+		refuseIf(!statement.MissingOk, formatTag("DROP", statement.RemoveType))
 		c.addNotice(sqlstate.SuccessfulCompletion, "the%s does not exist, skipping", strings.ToLower(formatTag("", statement.RemoveType)))
 	}
 	return 0

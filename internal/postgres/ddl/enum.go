@@ -45,7 +45,10 @@ func createEnum(c *change, statement *ast.CreateEnumStmt) string {
 }
 
 func alterEnum(c *change, statement *ast.AlterEnumStmt) string {
-	enum := new(*c.findUserType(listStrings(statement.TypeName), false))
+	enum := new(*c.findUserType(ast.ObjectType_OBJECT_TYPE, listStrings(statement.TypeName), false))
+	if enum.Domain != nil {
+		fail(sqlstate.WrongObjectType, "%s is not an enum", enum.Name)
+	}
 	enum.Labels = slices.Clone(enum.Labels)
 	if statement.OldVal != "" {
 		resolveLabel(enum, statement.OldVal)

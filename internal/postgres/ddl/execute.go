@@ -111,6 +111,10 @@ func editCatalog(c *change, node *ast.Node) string {
 		return createView(c, statement.ViewStmt)
 	case *ast.Node_CreateEnumStmt:
 		return createEnum(c, statement.CreateEnumStmt)
+	case *ast.Node_CreateDomainStmt:
+		return createDomain(c, statement.CreateDomainStmt)
+	case *ast.Node_AlterDomainStmt:
+		return alterDomain(c, statement.AlterDomainStmt)
 	case *ast.Node_CreateFunctionStmt:
 		return createRoutine(c, statement.CreateFunctionStmt)
 	case *ast.Node_CreateTrigStmt:

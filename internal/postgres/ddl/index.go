@@ -57,7 +57,7 @@ func storeImmutable(c *change, expression ir.Expr, clause string) *catalog.Expre
 	if exceedsVolatility(expression, builtin.Immutable) {
 		fail(sqlstate.InvalidObjectDefinition, "functions in %s must be marked IMMUTABLE", clause)
 	}
-	return c.storeExpression(expression)
+	return c.storeExpression(refuseDomainCast(expression))
 }
 
 func newIndexKey(c *change, table *catalog.Relation, element *ast.IndexElem) catalog.IndexKey {
@@ -114,7 +114,7 @@ func nameExpression(expression ir.Expr) string {
 
 // checkOrdering refuses a key of a type without equality, such as json.
 func checkOrdering(dataType *types.Type, method string) {
-	element := dataType
+	element := dataType.GetBase()
 	if element.Element != nil {
 		element = element.Element
 	}

@@ -151,8 +151,8 @@ func (c *change) resolveTable(name *ast.RangeVar) *catalog.Relation {
 	return checkKind(c.findRelation(name, false), catalog.KindTable)
 }
 
-// findUserType is findRelation for an enum.
-func (c *change) findUserType(parts []string, isOptional bool) *catalog.UserType {
+// findUserType is findRelation for an enum or a domain.
+func (c *change) findUserType(objectType ast.ObjectType, parts []string, isOptional bool) *catalog.UserType {
 	name := newRangeVar(parts)
 	if c.checkDatabaseName(name); name.Schemaname != "" && !isOptional {
 		c.resolveSchema(name.Schemaname)
@@ -163,7 +163,9 @@ func (c *change) findUserType(parts []string, isOptional bool) *catalog.UserType
 		return nil
 	}
 	userType := c.Scope.FindTypeByOID(dataType.OID)
-	if userType == nil {
+	if objectType == ast.ObjectType_OBJECT_DOMAIN && dataType.Base == nil {
+		fail(sqlstate.WrongObjectType, `"%s" is not a domain`, dataType)
+	} else if userType == nil {
 		fail(sqlstate.WrongObjectType, "%s is not an enum", dataType)
 	}
 	return userType

@@ -12,8 +12,8 @@ import (
 // listObjectOIDs returns the OIDs under which other objects can reference object.
 func listObjectOIDs(object catalog.Object) []catalog.OID {
 	oids := []catalog.OID{object.GetHeader().OID}
-	if enum, isEnum := object.(*catalog.UserType); isEnum {
-		return append(oids, enum.ArrayOID)
+	if userType, isType := object.(*catalog.UserType); isType {
+		return append(oids, userType.ArrayOID)
 	}
 	if relation, isRelation := object.(*catalog.Relation); isRelation && relation.RowType != 0 {
 		return append(oids, relation.RowType, relation.RowType+1)
@@ -61,10 +61,10 @@ func placeRelation(c *change, relation *catalog.Relation, schema catalog.OID, na
 
 func placeType(c *change, former *catalog.UserType, schema catalog.OID, name string) {
 	c.checkTypeName(schema, name)
-	enum := new(*former)
-	enum.Schema, enum.Name = schema, name
-	c.putObject(enum)
-	reprintDefinitions(c, listUsers(c, enum))
+	userType := new(*former)
+	userType.Schema, userType.Name = schema, name
+	c.putObject(userType)
+	reprintDefinitions(c, listUsers(c, userType))
 }
 
 func renameObject(c *change, statement *ast.RenameStmt) string {
@@ -79,9 +79,9 @@ func renameObject(c *change, statement *ast.RenameStmt) string {
 		schema.Name = name
 		c.putObject(schema)
 		reprintDefinitions(c, slices.Collect(c.before.ListUserObjects()))
-	case ast.ObjectType_OBJECT_TYPE:
-		enum := c.findUserType(listStrings(statement.Object.GetList().GetItems()), false)
-		placeType(c, enum, enum.Schema, name)
+	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
+		userType := c.findUserType(objectType, listStrings(statement.Object.GetList().GetItems()), false)
+		placeType(c, userType, userType.Schema, name)
 	case ast.ObjectType_OBJECT_COLUMN:
 		objectType = statement.RelationType
 		if relation := findAlteredRelation(c, statement.Relation, objectType, statement.MissingOk); relation != nil {
@@ -155,10 +155,10 @@ func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 	resolveTarget := func(name string) catalog.OID {
 		return c.resolveCreationSchema(newRangeVar([]string{statement.Newschema, name}))
 	}
-	if statement.ObjectType == ast.ObjectType_OBJECT_TYPE {
-		enum := c.findUserType(listStrings(statement.Object.GetList().GetItems()), false)
-		if schema := resolveTarget(enum.Name); schema != enum.Schema {
-			placeType(c, enum, schema, enum.Name)
+	if statement.ObjectType == ast.ObjectType_OBJECT_TYPE || statement.ObjectType == ast.ObjectType_OBJECT_DOMAIN {
+		userType := c.findUserType(statement.ObjectType, listStrings(statement.Object.GetList().GetItems()), false)
+		if schema := resolveTarget(userType.Name); schema != userType.Schema {
+			placeType(c, userType, schema, userType.Name)
 		}
 		return tag
 	}
@@ -194,10 +194,14 @@ func setComment(c *change, statement *ast.CommentStmt) string {
 		refuseIf(isSystemSchema(schema.OID), "a comment on a system schema")
 		schema.Comment = text
 		c.putObject(schema)
-	case ast.ObjectType_OBJECT_TYPE:
-		enum := new(*c.findUserType(listStrings(statement.Object.GetTypeName().GetNames()), false))
-		enum.Comment = text
-		c.putObject(enum)
+	case ast.ObjectType_OBJECT_EXTENSION:
+		extension := new(*findExtension(c, name, false))
+		extension.Comment = text
+		c.putObject(extension)
+	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
+		userType := new(*c.findUserType(statement.Objtype, listStrings(statement.Object.GetTypeName().GetNames()), false))
+		userType.Comment = text
+		c.putObject(userType)
 	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_TRIGGER:
 		setRoutineComment(c, statement)
 	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_TABCONSTRAINT:

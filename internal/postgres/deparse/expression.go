@@ -127,11 +127,17 @@ func (p *printer) printCast(cast *ir.Cast, showsImplicitCasts bool) {
 		p.printExpression(cast.Operand, false)
 		return
 	}
-	constant, isConstant := cast.Operand.(*ir.Const)
+	operand := cast.Operand
+	for _, modifier := range []int32{cast.Type.BaseModifier, ir.NoModifier} { // A cast to a domain implies those to its base.
+		if inner, isCast := operand.(*ir.Cast); isCast && cast.Method == ir.CastDomain && inner.Type == cast.Type.Base && inner.Modifier == modifier {
+			operand = inner.Operand
+		}
+	}
+	constant, isConstant := operand.(*ir.Const)
 	if isConstant && constant.Type.OID == cast.Type.OID && constant.Modifier < 0 {
 		p.printConstant(constant, false)
 	} else {
-		p.printParenthesized(func() { p.printOperand(cast.Operand, cast, false) })
+		p.printParenthesized(func() { p.printOperand(operand, cast, false) })
 	}
 	p.write("::")
 	p.writeType(cast.Typed)

@@ -19,6 +19,7 @@ func (o Options) FormatTriggerCondition(condition ir.Expr) (Result, error) {
 func (p *printer) printFunctionName(function *builtin.Function) {
 	routine := p.Scope.FindRoutineByOID(function.OID)
 	if routine == nil {
+		p.printExtensionSchema(function)
 		p.writeName(function.Name)
 		return
 	}
@@ -28,4 +29,17 @@ func (p *printer) printFunctionName(function *builtin.Function) {
 		p.write(".")
 	}
 	p.writeName(routine.Name)
+}
+
+// printExtensionSchema prints nothing unless function belongs to an extension outside of the search path.
+func (p *printer) printExtensionSchema(function *builtin.Function) {
+	for _, extension := range p.Scope.ListExtensions() {
+		if !slices.Contains(builtin.FindFunctions(extension.Name+"."+function.Name), function) {
+			continue
+		}
+		if p.addReference(extension.OID, 0); !slices.Contains(p.Scope.ResolveExtensions(""), extension) {
+			p.writeName(p.Scope.FindSchemaByOID(extension.Schema).Name)
+			p.write(".")
+		}
+	}
 }

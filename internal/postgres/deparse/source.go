@@ -74,6 +74,10 @@ func (p *printer) assignNames(source *ir.Source) {
 }
 
 func (p *printer) printColumn(column *ir.ColumnRef) {
+	if table := column.Source.Relation; table != nil && p.Scope.FindTypeByOID(table.OID) != nil { // See UserType.NewValueTable.
+		p.write("VALUE")
+		return
+	}
 	names := p.getNames(column.Source)
 	if names.relation != nil && column.Index < len(names.relation.Columns) {
 		p.addReference(names.relation.OID, column.Index+1)

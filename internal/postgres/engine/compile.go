@@ -184,7 +184,7 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 	}
 	plan.columns = make([]query.Column, len(lowered.Columns))
 	for index, column := range lowered.Columns {
-		if plan.columns[index] = describeColumn(column); column.Type.NeedsCatalog() {
+		if plan.columns[index] = describeColumn(column); column.Type.GetBase().NeedsCatalog() {
 			if plan.textTypes == nil {
 				plan.textTypes = make([]*types.Type, len(plan.columns))
 			}
@@ -198,6 +198,9 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 }
 
 func describeColumn(column ir.Column) query.Column {
+	if domain := column.Type; domain.Base != nil {
+		column.Type, column.Modifier = domain.Base, domain.BaseModifier
+	}
 	return query.Column{
 		Name: column.Name, DeclaredType: column.Type.FormatName(column.Modifier), TypeOID: column.Type.OID, TypeModifier: column.Modifier,
 		TableOID: column.Table, AttributeNumber: int16(column.Number),

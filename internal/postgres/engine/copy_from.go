@@ -277,6 +277,9 @@ func (s *copySource) readRow() ([]query.Value, error) {
 			return nil, s.addContext(query.NewSQLError(sqlstate.BadCopyFileFormat, `missing data for column "%s"`, column.Name), "")
 		}
 		value, err := s.convertField(column, &fields[index])
+		if err == nil && column.dataType.Base != nil {
+			err = s.executor.checkDomain(column.Type, value)
+		}
 		if err != nil && s.options.Format == copyformat.Binary {
 			return nil, s.addContext(err, ", column "+column.Name)
 		} else if err != nil {
@@ -298,17 +301,20 @@ func (s *copySource) readRow() ([]query.Value, error) {
 }
 
 func (s *copySource) convertField(column *copyColumn, field *copyformat.Field) (value query.Value, err error) {
-	context := &s.executor.environment.Context
+	context, dataType, modifier := &s.executor.environment.Context, column.dataType, column.Modifier
+	if dataType.Base != nil {
+		dataType, modifier = dataType.Base, dataType.BaseModifier
+	}
 	switch {
 	case field.IsNull && !column.forcesNotNull, field.IsQuoted && column.forcesNull && string(field.Data) == s.options.Null:
 		return query.Value{}, nil
 	case s.options.Format == copyformat.Binary:
-		value, err = column.dataType.ParseBinary(context, field.Data)
+		value, err = dataType.ParseBinary(context, field.Data)
 	default:
-		value, err = column.dataType.ParseTextWithModifier(context, field.Data, column.Modifier)
+		value, err = dataType.ParseTextWithModifier(context, field.Data, modifier)
 	}
 	if err != nil {
 		return value, err
 	}
-	return column.dataType.ApplyModifier(value, column.Modifier, false)
+	return dataType.ApplyModifier(value, modifier, false)
 }

@@ -35,6 +35,8 @@ type Executor struct {
 	formatSource *query.Settings
 	transaction  transactionState
 	routines     procedural.Runner
+	// domainQueries caches ddl.FormatDomainQuery.
+	domainQueries map[*catalog.UserType]string
 
 	// The remaining fields belong to the running statement. hasAccess says that requestAccess has succeeded.
 	hasAccess                    bool
@@ -68,7 +70,7 @@ type transactionState struct {
 
 // NewExecutor returns an Executor. The connection must pass GetEnvironment to its functions during a statement.
 func NewExecutor(connection Connection) *Executor {
-	e := &Executor{connection: connection}
+	e := &Executor{connection: connection, domainQueries: map[*catalog.UserType]string{}}
 	e.environment.Session, e.environment.Catalog = e, introspect.Resolver{Scope: &e.names.scope}
 	e.sequences.executor, e.Violations.executor, e.routines.Host = e, e, routineHost{e}
 	return e
@@ -81,6 +83,7 @@ func (e *Executor) GetEnvironment() *builtin.Environment { return &e.environment
 func (e *Executor) ForgetSchema() {
 	e.catalog, e.names.key = nil, nil
 	e.Violations.forgetSchema()
+	clear(e.domainQueries)
 }
 
 // BeginTransaction must precede each transaction.

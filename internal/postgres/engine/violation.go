@@ -74,7 +74,9 @@ func (e *Executor) explainError(err error) error {
 		return err
 	}
 	explained := e.explainViolation(failure)
-	if explained == nil && failure.SQLiteCode == codeError { // The statement is valid, and exceeds what SQLite can run.
+	if strings.HasPrefix(failure.Message, "triggers nested too deep") || strings.HasPrefix(failure.Message, "too many levels of trigger recursion") {
+		explained = query.NewSQLError(sqlstate.StatementTooComplex, "the actions of foreign keys are nested too deeply")
+	} else if explained == nil && failure.SQLiteCode == codeError { // The statement is valid, and exceeds what SQLite can run.
 		explained = query.NewSQLError(sqlstate.FeatureNotSupported, "the statement is not supported: %s", failure.Message)
 	}
 	if explained == nil {

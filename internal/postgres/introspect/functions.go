@@ -59,11 +59,11 @@ func init() {
 	implement("pg_get_expr", formatStoredExpression)
 	implement("pg_get_indexdef", formatIndexDefinition)
 	implement("pg_get_constraintdef", func(c *call) any {
+		c.isPretty = c.getFlag(1)
 		if constraint := c.scope.FindConstraintByOID(c.getOID(0)); constraint.Constraint != nil {
-			c.isPretty = c.getFlag(1)
 			return c.formatConstraint(constraint.Table, constraint.Constraint)
 		}
-		return nil
+		return c.formatDomainConstraint(c.getOID(0))
 	})
 	implement("pg_get_viewdef(oid) pg_get_viewdef(oid,bool) pg_get_viewdef(text) pg_get_viewdef(text,bool)", func(c *call) any {
 		if view := c.findRelation(0); view != nil {
@@ -294,8 +294,15 @@ func implementPrivileges() {
 }
 
 func implementRowFunctions() {
-	builtin.ImplementRows("pg_partition_ancestors pg_partition_tree pg_available_extensions", func(*builtin.Call, []query.Value) (builtin.RowSource, error) {
+	builtin.ImplementRows("pg_partition_ancestors pg_partition_tree", func(*builtin.Call, []query.Value) (builtin.RowSource, error) {
 		return iterateRows(nil), nil
+	})
+	builtin.ImplementRows("pg_available_extensions", func(*builtin.Call, []query.Value) (builtin.RowSource, error) {
+		var rows [][]query.Value
+		for _, available := range catalog.AvailableExtensions {
+			rows = append(rows, []query.Value{query.NewText(available.Name), query.NewText(available.Version), query.NewText(available.Comment)})
+		}
+		return iterateRows(rows), nil
 	})
 	builtin.ImplementRows("pg_options_to_table", func(_ *builtin.Call, arguments []query.Value) (builtin.RowSource, error) {
 		var rows [][]query.Value

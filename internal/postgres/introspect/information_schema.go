@@ -80,22 +80,21 @@ func init() {
 }
 
 // setName sets the columns prefix_catalog, prefix_schema and prefix_name. The schema is that of owner.
-func (b *builder) setName(prefix string, owner *catalog.Relation, name string) {
-	b.setColumns(prefix+"_catalog", b.scope.Name, prefix+"_schema", b.getSchemaName(owner), prefix+"_name", name)
+func (b *builder) setName(prefix string, owner catalog.Object, name string) {
+	b.setColumns(prefix+"_catalog", b.scope.Name, prefix+"_schema", b.scope.FindSchemaByOID(owner.GetHeader().Schema).Name, prefix+"_name", name)
 }
 
 func formatInteger(number int64) string { return strconv.FormatInt(number, 10) }
 
 func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
-	dataType, typeSchema := b.scope.GetType(column.Type), b.scope.GetTypeSchema(column.Type)
-	typeName := selectValue(typeSchema == catalog.SystemSchemaOID, dataType.SQLName, "USER-DEFINED")
-	b.addRow("column_name", column.Name, "ordinal_position", column.Number, "column_default", b.formatText(nil, column.Default), "is_nullable", !column.IsNotNull,
-		"data_type", selectValue(dataType.Element != nil, "ARRAY", typeName), "udt_catalog", b.scope.Name, "udt_schema", b.scope.FindSchemaByOID(typeSchema).Name,
-		"udt_name", dataType.Name, "dtd_identifier", strconv.Itoa(column.Number), "is_self_referencing", false, "is_identity", column.Identity != "",
+	dataType := b.scope.GetType(column.Type)
+	isNotNull := column.IsNotNull || dataType.Base != nil && b.scope.FindTypeByOID(column.Type).Domain.IsNotNull()
+	b.addRow("column_name", column.Name, "ordinal_position", column.Number, "column_default", b.formatText(nil, column.Default), "is_nullable", !isNotNull,
+		"dtd_identifier", strconv.Itoa(column.Number), "is_self_referencing", false, "is_identity", column.Identity != "",
 		"identity_cycle", false, "is_generated", selectValue(column.Generated != nil, "ALWAYS", "NEVER"),
 		"generation_expression", b.formatText(relation, column.Generated), "is_updatable", relation.Kind == catalog.KindTable)
 	b.setName("table", relation, relation.Name)
-	b.setTypeParameters(dataType, column.Modifier)
+	b.setTypeColumns(dataType, column.Modifier)
 	if collation := b.getCollation(column); collation != 0 && collation != types.Text.CollationOID {
 		b.setColumns("collation_catalog", b.scope.Name, "collation_schema", "pg_catalog", "collation_name", catalog.CollationNames[collation])
 	}
@@ -104,6 +103,19 @@ func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
 		b.setColumns("identity_generation", selectValue(column.Identity == catalog.IdentityAlways, "ALWAYS", "BY DEFAULT"), "identity_start", formatInteger(s.Start),
 			"identity_increment", formatInteger(s.Increment), "identity_maximum", formatInteger(s.Max), "identity_minimum", formatInteger(s.Min), "identity_cycle", s.Cycles)
 	}
+}
+
+// setTypeColumns sets the columns that describe the type of a column or a domain.
+func (b *builder) setTypeColumns(dataType *types.Type, modifier int32) {
+	if dataType.Base != nil {
+		b.setName("domain", b.scope.FindTypeByOID(dataType.OID), dataType.Name)
+		dataType, modifier = dataType.Base, dataType.BaseModifier
+	}
+	schema := b.scope.GetTypeSchema(dataType.OID)
+	typeName := selectValue(schema == catalog.SystemSchemaOID, dataType.SQLName, "USER-DEFINED")
+	b.setColumns("data_type", selectValue(dataType.Element != nil, "ARRAY", typeName), "udt_catalog", b.scope.Name,
+		"udt_schema", b.scope.FindSchemaByOID(schema).Name, "udt_name", dataType.Name)
+	b.setTypeParameters(dataType, modifier)
 }
 
 // setTypeParameters sets the columns for the length, the precision and the scale.

@@ -40,6 +40,19 @@ func init() {
 			}
 		}
 	})
+	define("pg_extension", onCatalog, func(b *builder) {
+		for _, available := range catalog.AvailableExtensions {
+			if extension := b.scope.FindExtension(available.Name); extension != nil {
+				b.addRow("oid", extension.OID, "extname", extension.Name, "extowner", catalog.OwnerOID, "extnamespace", extension.Schema, "extversion", available.Version)
+			}
+		}
+	})
+	define("pg_available_extensions", onCatalog, func(b *builder) {
+		for _, available := range catalog.AvailableExtensions {
+			b.addRow("name", available.Name, "default_version", available.Version, "comment", available.Comment,
+				"installed_version", selectValue(b.scope.FindExtension(available.Name) != nil, available.Version, ""))
+		}
+	})
 	define("pg_database", onCatalog, func(b *builder) {
 		for _, database := range b.session.GetCatalog().ListDatabases() {
 			b.addRow("oid", database.OID, "datname", database.Name, "datdba", catalog.OwnerOID, "encoding", utf8Encoding, "datlocprovider", "c",
@@ -194,9 +207,12 @@ func addTypes(b *builder) {
 			dataType = b.scope.GetType(relation.RowType)
 			b.addType(dataType, header.Schema, recordFunctions)
 			b.setColumns("typrelid", relation.OID, "typalign", "d")
-		} else if _, isEnum := object.(*catalog.UserType); isEnum {
-			dataType = b.scope.GetType(header.OID)
-			b.addType(dataType, header.Schema, enumFunctions)
+		} else if userType, isType := object.(*catalog.UserType); isType {
+			if dataType = b.scope.GetType(header.OID); userType.Domain != nil {
+				b.addDomainType(userType, dataType)
+			} else {
+				b.addType(dataType, header.Schema, enumFunctions)
+			}
 		} else {
 			continue
 		}

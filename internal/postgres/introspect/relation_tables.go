@@ -23,6 +23,7 @@ const (
 	constraintClass catalog.OID = 2606
 	schemaClass     catalog.OID = 2615
 	ruleClass       catalog.OID = 2618
+	extensionClass  catalog.OID = 3079
 )
 
 func init() {
@@ -197,6 +198,7 @@ func (b *builder) listEqualityOperators(table *catalog.Relation, columns []int) 
 }
 
 func addConstraints(b *builder) {
+	addDomainConstraints(b)
 	for _, c := range b.listConstraints() {
 		b.addRow("oid", c.OID, "conname", c.Name, "connamespace", c.Table.Schema, "contype", string(c.Kind), "condeferrable", c.IsDeferrable,
 			"condeferred", c.IsInitiallyDeferred, "conenforced", true, "convalidated", !c.IsNotValid, "conrelid", c.Table.OID, "conindid", c.Index,
@@ -241,6 +243,9 @@ func (b *builder) addReferences(dependent address, references []catalog.Referenc
 
 func addDependencies(b *builder) {
 	addRoutineDependencies(b)
+	for _, extension := range listObjects[*catalog.Extension](b) {
+		b.addDependency(address{extensionClass, extension.OID, 0}, address{schemaClass, extension.Schema, 0}, "n")
+	}
 	for _, enum := range listObjects[*catalog.UserType](b) {
 		b.addDependency(address{typeClass, enum.OID, 0}, address{schemaClass, enum.Schema, 0}, "n")
 		b.addDependency(address{typeClass, enum.ArrayOID, 0}, address{typeClass, enum.OID, 0}, "i")
@@ -301,6 +306,8 @@ func getClass(object catalog.Object) catalog.OID {
 		return routineClass
 	case *catalog.Trigger:
 		return triggerClass
+	case *catalog.Extension:
+		return extensionClass
 	case *catalog.Schema:
 		return schemaClass
 	case *catalog.UserType:

@@ -122,7 +122,15 @@ const (
 	CastElements
 	// CastModifier rounds, pads or checks an operand that already has the type.
 	CastModifier
+	// CastDomain checks the constraints of a domain on an operand of its base type, which may be NULL.
+	CastDomain
 )
+
+// IsDomainCast reports whether expression is a Cast with CastDomain.
+func IsDomainCast(expression Expr) bool {
+	cast, isCast := expression.(*Cast)
+	return isCast && cast.Method == CastDomain
+}
 
 // Cast converts Operand to another type or modifier.
 type Cast struct {

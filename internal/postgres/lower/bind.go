@@ -92,7 +92,8 @@ func isBindable(expression ir.Expr) bool {
 	case *ir.Const, *ir.Parameter:
 		return true
 	case *ir.Cast:
-		return expression.Method != ir.CastText && expression.Method != ir.CastElements && !expression.Type.IsObjectReference() && isBindable(expression.Operand)
+		return expression.Method != ir.CastText && expression.Method != ir.CastElements && expression.Method != ir.CastDomain &&
+			!expression.Type.IsObjectReference() && isBindable(expression.Operand)
 	case *ir.Array:
 		return len(expression.Elements) > 0 && !expression.IsNested && areBindable(expression.Elements)
 	}

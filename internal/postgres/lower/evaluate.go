@@ -38,7 +38,7 @@ func compileEvaluation(expression ir.Expr) binding {
 	case *ir.Keyword:
 		return compileEvaluation(node.Value)
 	case *ir.Cast:
-		if operand := compileEvaluation(node.Operand); operand != nil && node.Method != ir.CastText && node.Method != ir.CastElements {
+		if operand := compileEvaluation(node.Operand); operand != nil && node.Method != ir.CastText && node.Method != ir.CastElements && node.Method != ir.CastDomain {
 			return bindCast(node, operand)
 		}
 	case *ir.Call:

@@ -187,6 +187,9 @@ func renderCall(r *renderer, call *ir.Call, arguments []string) string {
 		(operator.Name == "+" || operator.Name == "-" || operator.Name == "*") {
 		return integerChecks[operator.Result].FormatCall([]string{arguments[0] + " " + operator.Name + " " + arguments[1]}, nil)
 	}
+	if function.Name == "pg_typeof" && call.Arguments[0].GetType().Type.Base != nil { // A function receives only the base of a domain.
+		return formatOID(call.Arguments[0].GetType().Type.OID)
+	}
 	if function.Name == "nextval" || function.Name == "setval" {
 		r.plan.IsWrite = true
 	}
@@ -212,6 +215,8 @@ func renderCast(r *renderer, cast *ir.Cast) string {
 		return builtin.CastThroughText.FormatCall([]string{operand, formatOID(cast.Type.OID)}, []*types.Type{source, types.ObjectID})
 	case ir.CastElements:
 		return builtin.CastArray.FormatCall([]string{operand, formatOID(cast.Type.GetBase().OID)}, []*types.Type{source, types.ObjectID})
+	case ir.CastDomain:
+		return builtin.CheckDomain.FormatCall([]string{operand, formatOID(cast.Type.OID)}, nil)
 	case ir.CastModifier:
 		return builtin.ApplyModifier.FormatCall([]string{operand, strconv.Itoa(int(cast.Modifier)), formatBoolean(cast.IsExplicit)},
 			[]*types.Type{cast.Type, types.Int4, types.Bool})

@@ -56,7 +56,8 @@ type Type struct {
 	// Element is nil unless the type is an array. Array is nil if no array of the type exists.
 	Element, Array *Type
 	// Base is the underlying type of a domain, and never a domain itself.
-	Base *Type
+	Base         *Type
+	BaseModifier Modifier
 	// Labels lists the values of an enum in sort order.
 	Labels []EnumLabel
 	// Fields lists the attributes of a composite type.
@@ -130,10 +131,10 @@ func NewEnum(names UserType, labels []EnumLabel) *Type {
 }
 
 // NewDomain returns a domain over base with its array type. Its formats do not check the domain's constraints.
-func NewDomain(names UserType, base *Type) *Type {
+func NewDomain(names UserType, base *Type, modifier Modifier) *Type {
 	base = base.GetBase()
 	return names.complete(Type{Length: base.Length, Kind: KindDomain, Category: base.Category, CollationOID: base.CollationOID,
-		Base: base, Storage: base.Storage, Collation: base.Collation, codec: base.codec})
+		Base: base, BaseModifier: modifier, Storage: base.Storage, Collation: base.Collation, codec: base.codec})
 }
 
 // NewComposite returns a composite type, such as the row type of a table, with its array type.

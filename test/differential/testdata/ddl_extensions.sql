@@ -1,0 +1,21 @@
+SELECT uuid_generate_v4();
+CREATE EXTENSION IF NOT EXISTS "uuid-ossp";
+CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA public;
+CREATE EXTENSION "uuid-ossp";
+CREATE SCHEMA tools;
+CREATE EXTENSION pgcrypto WITH SCHEMA tools;
+CREATE TABLE item (id uuid PRIMARY KEY DEFAULT uuid_generate_v4(), name text, hash bytea GENERATED ALWAYS AS (tools.digest(name, 'sha256')) STORED);
+INSERT INTO item (name) VALUES ('a'), ('b');
+SELECT count(DISTINCT id), min(encode(hash, 'hex')), public.uuid_nil() FROM item;
+SELECT digest('a', 'md5');
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'item'::regclass ORDER BY adnum;
+ALTER SCHEMA tools RENAME TO renamed;
+INSERT INTO item (name) VALUES ('c') RETURNING hash;
+COMMENT ON EXTENSION pgcrypto IS 'Hashes';
+SELECT extname, extversion, extnamespace::regnamespace::text, obj_description(oid, 'pg_extension') FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY 1;
+SELECT name, default_version, installed_version FROM pg_available_extensions WHERE name = 'pgcrypto';
+DROP EXTENSION "uuid-ossp" CASCADE;
+DROP EXTENSION IF EXISTS "uuid-ossp";
+INSERT INTO item (name) VALUES ('d');
+-- refused
+CREATE EXTENSION pg_trgm;
