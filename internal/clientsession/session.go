@@ -205,7 +205,9 @@ func (s *Session) Fail() {
 		s.Settings.EndTransaction(false)
 	default:
 		s.status, s.failure = StatusFailed, errInFailedTransaction
-		s.Settings.Current = s.savepoints.Get(s.savepoints.Len() - 1).settings
+		innermost := s.savepoints.Get(s.savepoints.Len() - 1)
+		s.Settings.Current = innermost.settings
+		s.releaseTransactionLocks(innermost.lockCount)
 	}
 	s.effects.settingChanges = nil
 }

@@ -92,6 +92,9 @@ func (s *Session) ChangeSetting(change query.SettingChange) (err error) {
 	case err != nil:
 	case change.Name == settings.TransactionIsolation && current.Isolation != s.isolation && s.Traits.HasStatements:
 		s.Settings.Current, err = previous, errLateIsolation
+	case change.Name == settings.TransactionIsolation && current.Isolation != s.isolation && s.HasSavepoints() && s.Settings.IsPostgres():
+		s.Settings.Current = previous
+		err = query.NewSQLError(sqlstate.ActiveTransaction, "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction")
 	case change.Name == settings.TransactionIsolation:
 		s.selectIsolation()
 	case change.Name == settings.TransactionReadOnly && previous.IsReadOnly && !current.IsReadOnly && s.Traits.HasStatements && s.Settings.IsPostgres():

@@ -74,6 +74,15 @@ validation by read sets, which skips the repetition of the one query, so the gai
 | The same with atomic writes (`--mix mixed`) | 0.29 / 2.6 | 2.7 / 9.3 | 5.8; 1.5 GB |
 | With admission and borrowed connections (1049d542) | 0.39 / 5.8; 0.35 / 5.3 | 3.9 / 16.6; 2.0 / 11.9 | 7.6; 2.6 GB |
 
+With a replacement every 12 s for 38 s, including one killed leader (f127ee36), no request failed and no transaction conflicted:
+
+| Writes | p50 | p99 | Leader: cores |
+|---|---|---|---|
+| Interactive, two runs | 0.40 / 5.8; 0.34 / 5.1 | 3.8 / 20.0; 2.2 / 14.5 | 7.7 |
+| Atomic, one run | 0.27 / 1.6 | 1.6 / 6.5 | 5.7 |
+
+The target of 2 / 12 ms is missed. 5 million shipments were not measured.
+
 **Wrong guess: that the extra peer call caused the tail.** Followers used only 0.2 cores more than with atomic writes. The leader's
 commit had a p99 of 10 ms while clients saw 152, and its memory doubled: the tail came from opening connections for transactions.
 
@@ -87,6 +96,12 @@ Where the time of one transaction goes, in the last run (mean; p99, in ms):
 The stages add up to 3.4 ms. The rest of the median is five round trips between the generator and the node, and the client's
 pauses. The host had 27 of 32 hardware threads busy, six of them with the generator's polling.
 
+## A query that turns out to write
+
+The text of `SELECT f()` does not show whether `f` writes or locks. The client's node runs it as a read, and repeats it on the leader after
+SQLSTATE 25006. A review found two silent failures of this rule: a locking clause raised no error in a read, and `EXCEPTION WHEN OTHERS`
+caught the error. Any new effect of a function must therefore fail with 25006 in a read, and no handler may catch that code.
+
 ## Not built
 
 Running a serializable transaction on the client's node, and sending only its log to the leader, would move about 150 µs for each
@@ -99,5 +114,7 @@ leader limits the job on separate machines.
 - An atomic `COPY` is limited by the 96 MiB of a transaction's log. A larger one needs a long write that consumes a stream. Until
   then `quorate.batched` commits each MiB: 1.5 million rows (150 MB) took 8.6 s through a follower on three shared cores.
 - Pipelined reads in a read-committed block each confirm the leader, where one request would do.
+- The deadlock detectors of row locks and of advisory locks do not know each other. A mixed cycle ends after a minute.
+- After an error inside a savepoint, its row locks last until `ROLLBACK TO`. PostgreSQL releases them at once.
 - `pgwire.connection` is still one large type, although its transaction state is gone.
 - HTTP requests for a PostgreSQL database have no session, so scripts with `SET` or `BEGIN` need the PostgreSQL protocol.

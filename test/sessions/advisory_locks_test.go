@@ -41,6 +41,8 @@ var lockSteps = []string{
 	"a SELECT pg_advisory_lock(5) => ", "a SELECT pg_advisory_unlock(3) => false", "a ROLLBACK TO s => ",
 	"b SELECT pg_try_advisory_xact_lock(4) => true", "c SELECT pg_try_advisory_xact_lock(4) => true", "b SELECT pg_try_advisory_xact_lock(3) => false",
 	"a SELECT 1 / 0 => 22012", "a ROLLBACK => ", "b SELECT pg_try_advisory_lock(3) => true", "b SELECT pg_try_advisory_lock(5) => false",
+	"a BEGIN => ", "a SAVEPOINT s => ", "a SELECT pg_advisory_xact_lock(6) => ", "a SELECT 1 / 0 => 22012", "b SELECT pg_try_advisory_xact_lock(6) => true",
+	"a ROLLBACK => ", "a BEGIN => ", "a SAVEPOINT s => ", "a SET TRANSACTION ISOLATION LEVEL SERIALIZABLE => 25001", "a ROLLBACK => ",
 
 	// A query whose function locks or writes a row leaves the client's node, whatever errors the function handles.
 	"a CREATE TABLE item AS SELECT 1 AS id => ", "a CREATE FUNCTION lock_item() RETURNS integer LANGUAGE sql AS 'SELECT id FROM item FOR UPDATE' => ",

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -211,7 +212,7 @@ func (t definitionTable) findValue(name string, findChanged func(name string) (s
 	return setting.defaultValue, found
 }
 
-func (t definitionTable) normalizeValue(name, value string) (string, error) {
+func (t definitionTable) normalizeValue(name, value string, isPostgres bool) (string, error) {
 	setting, found := t[name]
 	switch {
 	case !found && (!strings.Contains(name, ".") || strings.HasPrefix(name, "quorate.")):
@@ -223,7 +224,11 @@ func (t definitionTable) normalizeValue(name, value string) (string, error) {
 	}
 	normalized, err := setting.normalize(value)
 	if err != nil {
-		return "", query.NewSQLError(sqlstate.InvalidParameterValue, "invalid value %.64q for parameter %q: %v", value, name, err)
+		code := sqlstate.InvalidParameterValue
+		if _, isUnsupported := errors.AsType[unsupportedValueError](err); isUnsupported && isPostgres {
+			code = sqlstate.FeatureNotSupported
+		}
+		return "", query.NewSQLError(code, "invalid value %.64q for parameter %q: %v", value, name, err)
 	}
 	return normalized, nil
 }

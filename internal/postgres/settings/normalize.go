@@ -21,11 +21,16 @@ func replaceValue(replacement string) func(string) (string, error) {
 	return func(string) (string, error) { return replacement, nil }
 }
 
+// unsupportedValueError refuses a value that PostgreSQL may accept.
+type unsupportedValueError string
+
+func (e unsupportedValueError) Error() string { return string(e) }
+
 // requireValue accepts only supported and its lower-case synonyms.
 func requireValue(supported string, synonyms ...string) func(string) (string, error) {
 	return func(value string) (string, error) {
 		if !strings.EqualFold(value, supported) && !slices.Contains(synonyms, strings.ToLower(value)) {
-			return "", errors.New("the only supported value is " + supported)
+			return "", unsupportedValueError("the only supported value is " + supported)
 		}
 		return supported, nil
 	}
@@ -80,7 +85,7 @@ func normalizeDateStyle(value string) (string, error) {
 	order := "MDY"
 	for _, element := range splitList(value) {
 		if element != "iso" && orders[element] == "" {
-			return "", errors.New("the only supported output format is ISO")
+			return "", unsupportedValueError("the only supported output format is ISO")
 		}
 		order = cmp.Or(orders[element], order)
 	}

@@ -73,7 +73,7 @@ func (s *Settings) SetValue(name, value string, isLocal bool) error {
 		}
 		return nil
 	}
-	normalized, err := s.definitions.normalizeValue(name, value)
+	normalized, err := s.definitions.normalizeValue(name, value, s.IsPostgres())
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func GetValue(s *query.Settings, name string) (value string, found bool) {
 
 // Normalize validates the arguments of set_config in a PostgreSQL database, and returns its result.
 func Normalize(name, value string) (string, error) {
-	return postgresDefinitions.normalizeValue(name, value)
+	return postgresDefinitions.normalizeValue(name, value, true)
 }
 
 // GetFormats returns the settings of a statement that affect values. The caller should cache the result by s.

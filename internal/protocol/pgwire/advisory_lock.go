@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/types"
 	"quorate/internal/protocol/pgwire/command"
@@ -100,4 +101,14 @@ func newLockLossError() error {
 // holdsState reports whether closing the connection would end a transaction or release a lock.
 func (c *connection) holdsState() bool {
 	return !c.session.IsBetweenTransactions() || c.session.HoldsAdvisoryLocks()
+}
+
+// explainAdvisoryCall adds a hint to the compiler's refusal of an advisory lock function.
+func explainAdvisoryCall(failure *sqlstate.Error) *sqlstate.Error {
+	if failure.Code != sqlstate.FeatureNotSupported || !strings.HasPrefix(failure.Message, "function pg_") || !strings.Contains(failure.Message, "_advisory_") {
+		return failure
+	}
+	explained := *failure
+	explained.Hint = "The call must be the whole statement, as in SELECT pg_try_advisory_lock($1)."
+	return &explained
 }
