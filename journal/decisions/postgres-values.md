@@ -60,7 +60,10 @@ Lookaround and back references use a small backtracker over `regexp/syntax`. A l
 
 - The function test (sampled arguments for every signature) found 20 differences in its first 52,000 calls, all at the ends of ranges.
 - The script harness found, with its first statement, that the parse tree aliased the connection's read buffer.
-- 1,500 seeds of generated statements (213,000 statements) gave no wrong row. The differences were PostgreSQL's: its planner reports the modifier of a folded `CASE`, a slice keeps the flag for NULL, and 18.6 ignores a `HAVING` over `ROLLUP` after it eliminates a self-join. The harness now excludes these.
+- 2,500 seeds of generated statements (about 360,000 statements) gave no wrong row. The differences were PostgreSQL's: its planner reports the modifier of a folded `CASE` or of the only arm of a `UNION ALL` that can have rows, a slice keeps the flag for NULL, and 18.6 ignores a `HAVING` over `ROLLUP` after it eliminates a self-join. The harness now excludes these. About 0.1% of the statements are refused, and 0.01% raise a data exception on one side only, or another one.
+- 250 seeds of generated schema changes gave 4 differences. Two foreign keys on one column apply their actions in the reverse of PostgreSQL's order (seeds 111 and 232). `USING INDEX` accepts an index that repeats a column (245). `LIKE` names a copied key after the column's current name, where PostgreSQL keeps that in the index (119).
+- PostgreSQL's regression files for 28 types, run from outside the repository with temporary tables made permanent and dates in the ISO style: 5,987 of 6,940 statements gave the same outcome, of which about 1,000 are repeated setup. 583 were refused, and most of the rest follow from a refused definition or write. Known silent differences there: `variance` of numbers with over 8,000 places, a back reference to an empty group in another alternative, and `AT LOCAL` in a printed view.
+- `-mutate` changes one character in half of the function test's arguments. It still finds malformed dates and zones that only one side accepts, so CI runs without it.
 
 ## Remaining work, in order
 

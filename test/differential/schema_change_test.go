@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"quorate/internal/harness/differential"
@@ -15,8 +16,14 @@ var schemaSeedCount = flag.Uint64("schema-seeds", 6, "the number of seeds of gen
 // TestGeneratedSchemaChanges requires that a statement succeeds on both servers or on neither, and leaves the same rows and
 // definitions. It does not compare SQLSTATEs, because a random statement often has several faults.
 func TestGeneratedSchemaChanges(t *testing.T) {
-	url := startServer(t)
-	for seed := *firstSeed; seed < *firstSeed+require.ScaleSeedCount(*schemaSeedCount); seed++ {
+	url, seedCount := startServer(t), require.ScaleSeedCount(*schemaSeedCount)
+	var validCount atomic.Uint64
+	t.Cleanup(func() {
+		if count := validCount.Load(); count < seedCount*statementsPerSeed/10 {
+			t.Errorf("only %d statements of %d seeds were valid", count, seedCount)
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			pair, history := differential.NewPair(t, url, differential.Simple), ""
@@ -38,11 +45,7 @@ func TestGeneratedSchemaChanges(t *testing.T) {
 					t.Fatalf("after %s\n%s\nthe statements:\n%s", sql, differential.DescribeDifference(expected, actual), history)
 				}
 			}
-			if count := strings.Count(history, "\n"); count < statementsPerSeed/20 {
-				t.Errorf("only %d statements were valid", count)
-			} else {
-				t.Logf("%d statements were valid", count)
-			}
+			validCount.Add(uint64(strings.Count(history, "\n")))
 		})
 	}
 }

@@ -88,7 +88,7 @@ func (g *expressionGenerator) generateRow(t table, scope []column) (values strin
 // previous one.
 func (g *Generator) GenerateStatement() (statement *Statement, changedTable string) {
 	defer func() { // PostgreSQL's planner simplifies these constructs, and then reports the modifier of the part that remains.
-		statement.IgnoresModifiers = slices.ContainsFunc([]string{"CASE", "coalesce", "INTERSECT", "EXCEPT"}, func(word string) bool {
+		statement.IgnoresModifiers = slices.ContainsFunc([]string{"CASE", "coalesce", "UNION ALL", "INTERSECT", "EXCEPT"}, func(word string) bool {
 			return strings.Contains(statement.SQL, word)
 		})
 	}()
