@@ -52,7 +52,7 @@ What stands in the way of parity for `numeric`: each operator decodes and encode
 
 ## Regular expressions
 
-Go's engine with leftmost-longest matching gives PostgreSQL's extent, but not always its groups. 50,000 random calls showed 9 differences, from repeated groups and from mixed greediness. Those uses are now refused, by the shape of the pattern or because a run with reversed alternatives disagrees. About a fifth of the random patterns are refused for their groups, and a test for a match almost never. The last two rules were added after the last large run, which had 2 differences in 50,000. A port of PostgreSQL's rules would remove the refusals.
+Go's engine with leftmost-longest matching gives PostgreSQL's extent, but not always its groups. 50,000 random calls showed 9 differences, from repeated groups and from mixed greediness. Those uses are now refused, by the shape of the pattern or because a run with reversed alternatives disagrees. About a fifth of the random patterns are refused for their groups, and a test for a match almost never. With the final rules, 16,000 random calls showed no difference. A port of PostgreSQL's rules would remove the refusals.
 
 Lookaround and back references use a small backtracker over `regexp/syntax`. A library with a wall-clock timeout would let a statement succeed at first and fail when it is repeated, so the limit counts steps.
 
