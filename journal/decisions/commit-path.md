@@ -73,8 +73,12 @@ so a burst opens none, and a schema change reaches few.
 
 **This costs `orders` about 15% at 64 connections.** In a profile, ending and resuming SQLite's transaction takes 8% of the leader's
 time, and reading pages into an emptied cache 7%. On four shared cores it had seemed a gain of 10%, which the quiet host did
-not confirm; the two builds differ in more than this, so the attribution rests on the profile. The next step is to leave the copy
-attached to an idle connection until another transaction needs that one.
+not confirm; the two builds differ in more than this, so the attribution rests on the profile.
+
+So a serializable transaction now keeps its connection from its fourth statement on, while fewer than 8 for each processor do and
+the schema has at most 128 tables. The tables above precede that. In four alternating runs, `orders` went from 2,620 (2,445 to 2,725)
+to 2,755 (2,594 to 2,906) at 64 connections, and from 2,900 to 3,200 at 256. That is less than the profile promised, and
+**about 10% against 0.5.0 remain unexplained**.
 
 ## Admission
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/scheduler"
@@ -20,6 +21,8 @@ const (
 	trimInterval          = time.Second
 	// maxSchemaSearchCount is the number of idle connections in which acquire looks for a schema.
 	maxSchemaSearchCount = 16
+	// A retained connection needs its own copy of the schema, so only small schemas have any.
+	retainedConnectionsPerProcessor, maxRetainedTableCount = 8, 128
 )
 
 // pooledConnection serves one transaction at a time, usually for one statement.
@@ -30,6 +33,8 @@ type pooledConnection struct {
 	idleSince time.Time
 	// holdsOpenPermit is set from its creation until its first transaction has attached it.
 	holdsOpenPermit bool
+	// isRetained says that connectionPool.retainedCount includes it.
+	isRetained bool
 }
 
 // connectionPool lends connections. Their number follows the statements that run at once, and not the open
@@ -39,7 +44,8 @@ type connectionPool struct {
 	// openPermits is a semaphore that bounds the connections that are being opened.
 	openPermits chan struct{}
 	// released is unbuffered. It serves the transactions that wait for openPermits.
-	released chan *pooledConnection
+	released      chan *pooledConnection
+	retainedCount atomic.Int64
 
 	mutex           sync.Mutex
 	idle            []*pooledConnection // The longest idle comes first.
@@ -106,8 +112,25 @@ func (p *connectionPool) newConnection() *pooledConnection {
 	return connection
 }
 
+// tryToRetain reports whether the transaction of connection may keep it between statements.
+func (p *connectionPool) tryToRetain(connection *pooledConnection) bool {
+	if p.database.SessionMemory.IsScarce() {
+		return false
+	}
+	if !connection.isRetained && p.retainedCount.Load() < int64(retainedConnectionsPerProcessor*scheduler.GetProcessorCount()) &&
+		connection.Session.CountTables() <= maxRetainedTableCount {
+		connection.isRetained = true
+		p.retainedCount.Add(1)
+	}
+	return connection.isRetained
+}
+
 // release takes back a detached connection.
 func (p *connectionPool) release(connection *pooledConnection) {
+	if connection.isRetained {
+		connection.isRetained = false
+		p.retainedCount.Add(-1)
+	}
 	connection.claims, connection.idleSince = nil, time.Now()
 	if connection.Session != nil {
 		connection.Session.Locker, connection.Session.IsLocked = nil, nil

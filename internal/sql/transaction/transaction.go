@@ -127,7 +127,9 @@ func (t *Transaction) lockForCall(ctx context.Context) error {
 func (t *Transaction) unlockAfterCall() {
 	t.readCommitted.isConfirmed = false
 	if t.endReason == nil {
-		t.disconnectLocked()
+		if !t.retainConnectionLocked() {
+			t.disconnectLocked()
+		}
 		t.idleTimer.Reset(t.manager.options.IdleTimeout)
 	}
 	t.mutex.Unlock()
