@@ -6,19 +6,22 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 
 | Entry | Subject | Status |
 |---|---|---|
+| [advisory-locks](decisions/advisory-locks.md) | Advisory locks are granted through the log, and fence their holder's writes | current |
 | [allocation](decisions/allocation.md) | Allocation on the request path | current |
 | [archive-ownership](decisions/archive-ownership.md) | Who may write a history | current |
 | [archive](decisions/archive.md) | Continuous backup | current |
 | [background-work](decisions/background-work.md) | Background work beside the main job | current |
 | [batched-reads](decisions/batched-reads.md) | Batched reads, and checkpoints that read nothing | current |
 | [benchmark-conditions](decisions/benchmark-conditions.md) | Benchmarking under the users' conditions | current |
-| [catch-up](decisions/catch-up.md) | Catching up without slowing clients | current |
+| [catch-up](decisions/catch-up.md) | Catching up without slowing clients | superseded |
 | [ci-time](decisions/ci-time.md) | The duration of CI, and intermittent tests | current |
 | [client-caveats](decisions/client-caveats.md) | Settings and caveats of clients | current |
 | [client-routing](decisions/client-routing.md) | Routing in the Go client | current |
+| [client-sessions](decisions/client-sessions.md) | One client session for all protocols, and what runs on the client's node | current |
 | [client-without-internal](decisions/client-without-internal.md) | A Go client without internal packages | current |
 | [cluster-creation](decisions/cluster-creation.md) | Creating a cluster, and what no node can detect | current |
 | [cold-start-databases](decisions/cold-start-databases.md) | Voters without a database | current |
+| [commit-path](decisions/commit-path.md) | What a transaction costs the leader | current |
 | [connection-reuse](decisions/connection-reuse.md) | Opening fewer SQLite instances | current |
 | [consensus-core](decisions/consensus-core.md) | Our own consensus core | current |
 | [consensus-regression-tests](decisions/consensus-regression-tests.md) | Do the tests of consensus fail without their fixes? | review of an earlier release |
@@ -44,10 +47,12 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [fix-costs](decisions/fix-costs.md) | What the fixes of 0.5.0 cost the main job | review of an earlier release |
 | [follower-reads](decisions/follower-reads.md) | Reads on every voter | current |
 | [form-indexes](decisions/form-indexes.md) | Finding values in other forms | current |
-| [former-hosts](decisions/former-hosts.md) | A token from another history | current |
+| [former-hosts](decisions/former-hosts.md) | A token from another history | superseded |
 | [forwarding](decisions/forwarding.md) | Forwarding requests to the leader | current |
 | [generated-workloads](decisions/generated-workloads.md) | Jobs on every kind of table and file | current |
 | [generator-pacing](decisions/generator-pacing.md) | The generator's own delay, and the latency floor | current |
+| [host-assumptions](decisions/host-assumptions.md) | What a node assumes about its host and its bucket | current |
+| [host-mark](decisions/host-mark.md) | One mark for each host replaces the former-host records | current |
 | [http-interface](decisions/http-interface.md) | HTTP interface | current |
 | [idempotency-retention](decisions/idempotency-retention.md) | Retaining idempotency keys for 15 minutes | current |
 | [idempotency](decisions/idempotency.md) | Idempotency keys | current |
@@ -64,6 +69,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [log-damage](decisions/log-damage.md) | A database replaces damaged log entries | current |
 | [log-queue](decisions/log-queue.md) | The log is a bounded queue that drops lines | current |
 | [log-recovery](decisions/log-recovery.md) | Telling a crash from a loss | current |
+| [lost-pages](decisions/lost-pages.md) | A page that no member can repair fails only its statements | current |
 | [maintenance-latency](decisions/maintenance-latency.md) | Latency beside maintenance | current |
 | [memory-budget](decisions/memory-budget.md) | One memory budget | current |
 | [old-images](decisions/old-images.md) | Timelines, a log's age and counters bound the harm of old images | current |
@@ -74,19 +80,27 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [page-compression](decisions/page-compression.md) | Page compression | current |
 | [page-patches](decisions/page-patches.md) | Executing on the leader and replicating page patches | current |
 | [page-store](decisions/page-store.md) | A page store instead of SQLite's WAL | current |
+| [postgres-catalog](decisions/postgres-catalog.md) | The catalog, schema changes and the engine of PostgreSQL databases | in progress |
+| [postgres-lowering](decisions/postgres-lowering.md) | Lowering PostgreSQL's queries to SQLite | current |
 | [postgres-protocol](decisions/postgres-protocol.md) | PostgreSQL protocol: one request for each transaction | current |
+| [postgres-routines](decisions/postgres-routines.md) | Functions and triggers: an interpreter between statements | current |
+| [postgres-statistics](decisions/postgres-statistics.md) | The leader samples statistics only where their absence is unbounded | current |
 | [postgres-types](decisions/postgres-types.md) | PostgreSQL protocol: types for an untyped database | current |
+| [postgres-values](decisions/postgres-values.md) | Types, encodings and built-in functions of PostgreSQL databases | current |
 | [processor-cache](decisions/processor-cache.md) | The writer and the processor's cache | current |
 | [processor-limit](decisions/processor-limit.md) | Fewer processors at moderate load | superseded |
 | [promise-check](decisions/promise-check.md) | Independent promise check | review of an earlier release |
 | [promotion](decisions/promotion.md) | Promotion, replacement and log retention | current |
 | [query-semantics](decisions/query-semantics.md) | Giving queries PostgreSQL's meaning | current |
 | [quorum-reads](decisions/quorum-reads.md) | A follower's read in one round trip | current |
+| [read-committed](decisions/read-committed.md) | Read committed | current |
 | [read-path](decisions/read-path.md) | Linearizable reads without leases or an event queue | current |
 | [regression-tests](decisions/regression-tests.md) | Seeing each test of the database, the archive and access fail | review of an earlier release |
+| [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | in progress |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
 | [retired-keys](decisions/retired-keys.md) | Never generating a deleted key again | current |
 | [roofline](decisions/roofline.md) | Roofline | current |
+| [round-trip-windows](decisions/round-trip-windows.md) | Windows that follow the round trip | current |
 | [row-locks](decisions/row-locks.md) | Row locks | current |
 | [rowid-reservation](decisions/rowid-reservation.md) | Reserving generated rowids | current |
 | [runtime-review](decisions/runtime-review.md) | Review of the runtime around the consensus core | review of an earlier release |
@@ -94,9 +108,11 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [security](decisions/security.md) | Credentials for nodes that are wiped every week | current |
 | [segment-cleaning](decisions/segment-cleaning.md) | Segment cleaning under uniform writes | current |
 | [separate-machines](decisions/separate-machines.md) | Separate machines | current |
+| [sequences](decisions/sequences.md) | Sequences are counters on the leader, stored with each batch | current |
 | [session-caches](decisions/session-caches.md) | The caches of a session | current |
 | [session-counters](decisions/session-counters.md) | Counters as state, and one analysis for each statement | current |
 | [simulator](decisions/simulator.md) | The simulator and what it found | current |
+| [slow-members](decisions/slow-members.md) | Moving work away from slow members | current |
 | [snapshot-transfer](decisions/snapshot-transfer.md) | Snapshot transfer by page hashes | current |
 | [sqlite-binding](decisions/sqlite-binding.md) | The SQLite binding | current |
 | [stalls](decisions/stalls.md) | Stalls with a faulty minority | current |
@@ -108,6 +124,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [table-rebuild](decisions/table-rebuild.md) | Rebuilding a busy table with triggers | current |
 | [tail-latency](decisions/tail-latency.md) | Tail latency under churn | current |
 | [teardown](decisions/teardown.md) | Closing a killed node's sockets first | current |
+| [timed-keys](decisions/timed-keys.md) | Idempotency keys that carry their time | current |
 | [transaction-resumption](decisions/transaction-resumption.md) | Open transactions across a leader change | current |
 | [transport](decisions/transport.md) | Peer transport: who writes to the socket | current |
 | [tuned-mechanisms](decisions/tuned-mechanisms.md) | Which tuned mechanisms still pay | current |
@@ -207,7 +224,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [core-2](bugs/core-2.md) | a clone with the hosts' memory writes into the original's history | closed |
 | [core-20](bugs/core-20.md) | a disconnected libSQL or Go client kept its row locks for a minute | open |
 | [core-21](bugs/core-21.md) | the manual admitted a stall of over 2 s | closed |
-| [core-22](bugs/core-22.md) | old tokens erase a healthy lineage | partly open |
+| [core-22](bugs/core-22.md) | old tokens erase a healthy lineage | closed |
 | [core-23](bugs/core-23.md) | a leader change fails a restore, or blocks applying | closed |
 | [core-24](bugs/core-24.md) | the disk budget does not cover learners or sudden fills | no defect found |
 | [core-25](bugs/core-25.md) | a standalone node and damaged storage | duplicate of suspects-1 |
@@ -227,7 +244,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [core-8](bugs/core-8.md) | four leader changes suspended a cleanup until an operator ran `VACUUM` | closed |
 | [core-9](bugs/core-9.md) | a large archive can be unrestorable while its status is healthy | partly open |
 | [core15-1](bugs/core15-1.md) | the Go client repeated a write after a recovery and a restore | closed |
-| [core15-2](bugs/core15-2.md) | a complete disk with a shortened lineage of 64 counted as wiped | open |
+| [core15-2](bugs/core15-2.md) | a complete disk with a shortened lineage of 64 counted as wiped | closed |
 | [core17-1](bugs/core17-1.md) | a relayed libSQL call that times out on a paused owner keeps its row locks | open |
 | [corruption-reports](bugs/corruption-reports.md) | two kinds of corruption are poorly reported | closed |
 | [csv-export](bugs/csv-export.md) | PostgreSQL read other values from a CSV export | closed |
@@ -254,7 +271,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [guards-6](bugs/guards-6.md) | a transaction committed after its user had lost the role | closed |
 | [guards-7](bugs/guards-7.md) | the audit log omitted denials, and recorded an undone change as `ok` | closed |
 | [hist14-1](bugs/hist14-1.md) | a node that has just lost its leader refuses a new password | open |
-| [hist14-2](bugs/hist14-2.md) | a moved disk with 64 incarnations counted as wiped | open |
+| [hist14-2](bugs/hist14-2.md) | a moved disk with 64 incarnations counted as wiped | closed |
 | [history-1](bugs/history-1.md) | The keyed retry of a committed transaction got an error that means no effect | closed |
 | [history-2](bugs/history-2.md) | A late `COMMIT` took effect after `/db/resolve` answered `false` | closed |
 | [history-3](bugs/history-3.md) | a failed statement was half applied and committed | closed |
@@ -270,7 +287,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [history10-3](bugs/history10-3.md) | a leader with a wrong date deletes the archive's past | closed |
 | [history10-4](bugs/history10-4.md) | a cold start with an unset clock deletes the earlier history | closed |
 | [history10-5](bugs/history10-5.md) | a deposed leader called a marked retry late | closed |
-| [history10-6](bugs/history10-6.md) | the Go client repeated a write in a new, restored cluster | open for a retry by another client |
+| [history10-6](bugs/history10-6.md) | the Go client repeated a write in a new, restored cluster | open for keys without a time |
 | [history10-7](bugs/history10-7.md) | a certificate that was not yet valid stayed in use | closed |
 | [history2-1](bugs/history2-1.md) | during the upgrade, the keyed retry of a committed `batch()` was told that it had no effect | closed |
 | [history2-2](bugs/history2-2.md) | `/db/resolve` confirmed a request that was rolled back | closed |
@@ -282,7 +299,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [identity-10](bugs/identity-10.md) | removed node IDs outgrow a version's metadata | closed |
 | [identity-11](bugs/identity-11.md) | with a long election timeout, a clone or a standby displaces a healthy voter | closed |
 | [identity-12](bugs/identity-12.md) | throttling that begins between two bursts nearly stops writes | closed |
-| [identity-13](bugs/identity-13.md) | an old image with a shortened lineage passed its own host's token | open |
+| [identity-13](bugs/identity-13.md) | an old image with a shortened lineage passed its own host's token | closed |
 | [identity-2](bugs/identity-2.md) | `recover` forked a serving cluster without `--force` | closed |
 | [identity-3](bugs/identity-3.md) | an old image passed its own host's token | closed |
 | [identity-4](bugs/identity-4.md) | a full leader handed over to a lagging voter | closed |
@@ -378,7 +395,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [operator6-3](bugs/operator6-3.md) | `.copy` refused an FTS5 table, and a row that refers to a later row of its table | closed |
 | [operator6-4](bugs/operator6-4.md) | the status prescribes `--accept-data-loss` where it does nothing | closed |
 | [operator6-5](bugs/operator6-5.md) | nothing announces the expiry of the peers' CA | closed |
-| [ops14-1](bugs/ops14-1.md) | a standalone node refused its complete disk after it had refused an old image | open |
+| [ops14-1](bugs/ops14-1.md) | a standalone node refused its complete disk after it had refused an old image | closed |
 | [ops14-2](bugs/ops14-2.md) | the runbook's procedure left a full voter stalled | closed |
 | [ops16-1](bugs/ops16-1.md) | the upgrade's query omitted outdated triggers | closed |
 | [orms15-1](bugs/orms15-1.md) | a rebuild in one transaction generated a deleted key again | partly open |
@@ -391,7 +408,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [protocols7-2](bugs/protocols7-2.md) | a comment bypassed the reservation of a syntax tree | closed |
 | [protocols7-3](bugs/protocols7-3.md) | a close during a statement was ignored | closed |
 | [query-1](bugs/query-1.md) | `REPLACE` let a typed table generate a deleted key | closed |
-| [query-10](bugs/query-10.md) | an unmarked retry can run twice | open |
+| [query-10](bugs/query-10.md) | an unmarked retry can run twice | open for keys without a time |
 | [query-11](bugs/query-11.md) |  | duplicate of history-5 |
 | [query-12](bugs/query-12.md) | rqlite clients repeat writes, hide errors and round integers | open |
 | [query-13](bugs/query-13.md) | node-postgres returns an `INTEGER` as a string, and the column accepts 64 bits | open |
@@ -424,6 +441,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [query-8](bugs/query-8.md) | Old tables keep the former meaning of `CHAR(n)`, `FLOAT4` and `CURRENT_TIMESTAMP` | open |
 | [query-9](bugs/query-9.md) | A dump of 0.3.0 loaded through psql rounded `FLOAT4` values | closed |
 | [query-parse-memory](bugs/query-parse-memory.md) | a refused query took a node beyond its memory limit | closed |
+| [read-committed-1](bugs/read-committed-1.md) | a transaction with thousands of writes takes quadratic time | open |
+| [read-committed-2](bugs/read-committed-2.md) | a momentary violation of a deferred foreign key makes the transaction serializable | open |
 | [reads-1](bugs/reads-1.md) | an FTS5 setting survived `ROLLBACK TO` | closed |
 | [rebuild-1](bugs/rebuild-1.md) | a deleted key is generated again after some rebuilds | partly open |
 | [rebuild-2](bugs/rebuild-2.md) | Kysely's introspection missed `AUTOINCREMENT` after a typing marker | closed |
