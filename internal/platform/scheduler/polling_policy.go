@@ -30,6 +30,7 @@ type pollingPolicy struct {
 	// lossRepaidTime is the monotonic time at which the long yields so far are within the tolerated share.
 	lossRepaidTime atomic.Int64
 	pauseEndTime   atomic.Int64
+	isHostFull     atomic.Bool
 }
 
 // hasSpareProcessors is false with fewer processors than the machine offers: polling would use up a quota.
@@ -37,12 +38,14 @@ func hasSpareProcessors() bool {
 	return processorCount >= minPollingProcessorCount && processorCount == runtime.NumCPU()
 }
 
-func (p *pollingPolicy) isPolling() bool { return p.shortSleepCount.Load() >= minShortSleepCount }
+func (p *pollingPolicy) isPolling() bool {
+	return p.shortSleepCount.Load() >= minShortSleepCount && !p.isHostFull.Load()
+}
 
 func (p *pollingPolicy) recordSleep(startTime, endTime time.Duration) {
 	if endTime-startTime > shortSleepTime {
 		p.shortSleepCount.Store(0)
-	} else if !p.isPolling() && int64(endTime) >= p.pauseEndTime.Load() {
+	} else if p.shortSleepCount.Load() < minShortSleepCount && int64(endTime) >= p.pauseEndTime.Load() {
 		p.shortSleepCount.Add(1)
 	}
 }

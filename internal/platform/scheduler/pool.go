@@ -73,6 +73,9 @@ func (p *pool) start() {
 	runtime.GOMAXPROCS(max(processorCount, int(p.maxWorkerCount)+minSpareSlotCount))
 	p.startWorker()
 	go p.monitorWorkers()
+	if hasSpareProcessors() {
+		go p.monitorHostLoad()
+	}
 }
 
 func (p *pool) enqueueTask(t *task) {

@@ -1,0 +1,64 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/timeutil"
+)
+
+// On a full machine, polling takes the processor from threads that have work. Yields do not reveal that, because
+// they mostly pass the processor to other polling threads and soon return. journal/decisions/peak-load.md has the figures.
+const (
+	hostSampleInterval = 250 * time.Millisecond
+	// Polling stops below minIdleShare of the processors. It uses about a sixth of them, so it resumes only at resumeIdleShare.
+	minIdleShare, resumeIdleShare = 0.17, 0.37
+)
+
+// hostTimes are the totals of the processors on which the process may run, in seconds.
+type hostTimes struct{ idle, total float64 }
+
+// readHostTimes returns zeros without /proc.
+func readHostTimes() (times hostTimes) {
+	var allowed unix.CPUSet
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return times
+	}
+	statistics, _ := filesystem.Stat()
+	for number, cpu := range statistics.CPU {
+		if allowed.IsSet(int(number)) {
+			times.idle += cpu.Idle + cpu.Iowait
+			times.total += cpu.Idle + cpu.Iowait + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		}
+	}
+	return times
+}
+
+func (p *pollingPolicy) observeHostLoad(previous, current hostTimes) {
+	idle, total := current.idle-previous.idle, current.total-previous.total
+	if idle < minIdleShare*total {
+		p.isHostFull.Store(true)
+	} else if idle >= resumeIdleShare*total {
+		p.isHostFull.Store(false)
+	}
+}
+
+// monitorHostLoad reads nothing while the process has no reason to poll.
+func (p *pool) monitorHostLoad() {
+	var previous hostTimes
+	for range time.Tick(hostSampleInterval) {
+		isActive := timeutil.ReadMonotonicClock()-time.Duration(p.activityTime.Load()) < hostSampleInterval
+		if !isActive || !p.isHostFull.Load() && !p.isPolling() {
+			previous = hostTimes{}
+			continue
+		}
+		current := readHostTimes()
+		if previous.total > 0 {
+			p.observeHostLoad(previous, current)
+		}
+		previous = current
+	}
+}
