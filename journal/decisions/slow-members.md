@@ -93,15 +93,29 @@ nine seconds' percentiles: from 5 s after the onset, and in parentheses before i
 Only the second row shows the target of 1.5 times the p99. In the first and third, the fault hit the only server without
 stolen time, so its successor was slow too, and two members already shed. In the last, nothing moved: no other voter was clearly better.
 
+Five processes on five cores of one machine give a cleaner comparison, at 5,000 requests/s over 500 spread connections, with data on
+tmpfs. The generator leaves a node only when it is asked. Each figure is the median of the seconds' p99s from 5 to 13 s after the onset, and
+in parentheses before it. They are single runs on a busy host; the last four runs of 0.5.0 had 2.5 to 8.6 of its 32 cores stolen, and the others at most 1.4.
+
+| Fault | 0.5.0 | Now |
+|---|---|---|
+| Connections to the leader are delayed by 20 ms | 57 / 65 (7.9 / 12) | 3.4 / 7.3 (5.8 / 8.3) |
+| Those to a follower | 55 / 24 (3.5 / 5.8) | 2.7 / 4.2 (7.7 / 11) |
+| 2% of the packets to the leader are lost | 245 / 229 (6.0 / 7.8) | 4.2 / 4.6 (4.0 / 5.7) |
+| Of those to a follower | 123 / 38 (41 / 49) | 7.1 / 10 (5.8 / 7.7) |
+| The leader is stopped for 15 of each 20 ms | 29 / 43 (3.0 / 4.7) | 4.1 / 7.0 (4.8 / 10) |
+| A follower is | 20 / 27 (4.0 / 5.8) | 4.0 / 5.0 (5.5 / 11) |
+
+Each run recovered within 4 or 5 s, without a failed request, and with one election if the leader had the fault.
+
 On one machine with network namespaces and a light load, closed-loop writes return to 101% after 30 ms on the leader, and
-to 96% after its bandwidth falls to 2 Mbit/s. No failover of five left a far leader. In the bandwidth run the failure
-detector replaced the leader first, so it does not show the policy.
+to 96% after its bandwidth falls to 2 Mbit/s. No failover of five left a far leader. The falling bandwidth
+caused a transfer at 16 ms of delay. When that node was made leader again, the failure detector replaced it first.
 
 ## What remains
 
-1. **The ratio of 1.5 is unproven**, for want of quiet machines. `quorate bench` needs faults of its own (a delaying proxy, a CPU limit), to measure it at the rated load on one host.
+1. **The ratio of 1.5 is shown only at a fourteenth of the rated load**, for want of quiet machines. `quorate bench` needs faults of its own (a delaying proxy, a CPU limit), to measure it at the rated load on one host.
 2. A shortage of processors is detected late: Linux favours a thread that has slept, and the probes are such threads.
 3. A follower whose disk only reads slowly is noticed through its applier's misses alone. The time of readers' misses includes backups and snapshots, so we left it out.
 4. A pool returns only as its connections expire, and the Go client ignores `client_share`.
-5. A connection with an advisory lock or a `LISTEN` must not be asked to leave, once those exist (`isAskedToLeave`).
-6. The simulator's seeds run without health messages, apart from one test, so that the recorded seeds keep their schedules.
+5. The simulator's seeds run without health messages, apart from one test, so that the recorded seeds keep their schedules.

@@ -1,0 +1,56 @@
+# A peak of three times the rated load
+
+Status: in progress
+
+Pairs are read / write, in milliseconds. Five nodes and the generator share 32 cores, with 204,000 requests/s over 2,000
+spread connections, 0.4 GB, no churn, and at most 0.3 stolen cores. Runs last 12 s after a warm-up of 10 s.
+
+## Problem
+
+The nodes used 130 µs of processor time for each request, against 61 with all clients on the leader, and the p99 was about 300 ms under churn.
+We expected to find that a follower's read sends too many messages. **That guess was wrong.**
+
+## The count
+
+| System calls of one follower, each second | Needed | Measured |
+|---|---|---|
+| 41,000 requests, one receive and one send each | 82,000 | |
+| 2,000 read batches of its own, and its answers to the others' | About 16,000 | |
+| 1,300 syncs with their appends, and 4,700 forwarded writes that share sends | About 10,000 | |
+| All but the next two | 108,000, or 2.6 for each request | 147,000 to 159,000 |
+| `epoll_pwait` | | 60,000 to 180,000 |
+| `sched_yield` | | **500,000**; 125,000 on one of the four |
+
+| Share of a follower's time | % |
+|---|---|
+| Polling and yielding between tasks | 31 |
+| The PostgreSQL protocol and its two socket calls | 25 |
+| SQLite | 15 |
+| Peers' messages, forwarding and confirmation | 13 |
+| Applying, checkpoints and syncs | 11 |
+
+Polling was meant to pause under contention, which it detects by long yields. But five polling processes yield to each other and return
+within microseconds, 85,000 times a second each. Threads with work, such as the generator's, queued behind all of them.
+
+## Options
+
+Each has two alternating runs. The first three rows were one series, and the last two another.
+
+| Variant | p99 | Cores: leader; follower; machine |
+|---|---|---|
+| Polling | 61 / 69; 91 / 96 | 6.0–6.4; 4.3; 29 |
+| Never polling | 22 / 28; 10 / 14 | 5.8–6.1; 3.6–3.7; 25 |
+| The same, with at most six workers | 14 / 19; 9.9 / 14 | 5.4; 3.6; 24 |
+| Polling | 34 / 41; 53 / 59 | 6.1; 4.3; 29 |
+| **Polling only while 17% of the processors are idle** | 15 / 22; 11 / 16 | 5.9–6.0; 3.6–3.7; 25 |
+
+At the rated load, polling halves the read p50 ([request path](request-path.md#the-first-version-was-slower-than-030)), so it stays there. Polling itself takes a sixth of
+the machine, so it resumes only at 37% idle. With spread clients at the rated load, one run each gave 0.57 / 2.6 with the rule and 0.66 / 3.1 without.
+
+## What limits it now
+
+The nodes use 101 µs for each request, and **the target of 5 / 10 is still missed**, even without churn. The generator's 11 sleeping
+threads are themselves 4 to 7 ms late at p99, with seven processors idle, so threads wait in the kernel's run queues. The next steps are
+fewer and busier threads in both programs, and a run with the clients on another machine.
+
+A run of 12 s directly after a start is a different problem: the leader's writer then misses pages, and writes wait 13 ms for it at the median.

@@ -1,0 +1,78 @@
+# Where the main job's time goes
+
+Status: in progress
+
+Pairs are read / write, in milliseconds. Stages come from the nodes' [histograms](../../docs/diagnosis.md#stages-of-a-request), which
+release 0.5.0 lacks, so it has only totals. Unless stated, no request failed and every audit passed.
+
+## Questions for separate machines
+
+1. Does the rated load hold at 26 GB, and how far is it from the floor? It needs five servers and two clients: one client cannot send it.
+2. Does work leave a machine that is slow in a real network? [Slow members](slow-members.md) has the answer.
+
+## Full size
+
+Five servers and two clients of 8 cores, 25.7 GB, clients spread, 310 s with two wipes. One run. The network is a user-space tunnel.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| The limit: the floor on these machines, two runs of 20 s, 15 minutes later | 8–10 / 10–13 | 31–41 / 35–44 | 47–61 / 49–65 |
+| **The rated load** | 9.6 / 15.4 | 42 / 58 | 91 / 97 |
+| With all voters; with one missing | | 38 / 46; 46 / 67 | |
+| 0.5.0 | | The load did not hold | |
+
+That is within twice the floor, but the floor itself moves with the stolen time: on other machines an hour earlier it was 21 / 25. A
+further 40 s directly after the floor, not audited, had 25–65 / 46–95 in periods of 5 s. The job asks for 10 minutes of consecutive replacements, which has not run.
+
+| Stage | Leader: p50 | p99 | Followers: p50 | p99 | Best and worst follower's p99 |
+|---|---|---|---|---|---|
+| Queue | 0.12 | 4.0 | 0.10 | 7.4 | 2.1; 9.0 |
+| Read: confirmation | 4.9 | 18 | 5.8 | 26 | 19; 31 |
+| Read: execution | 0.02 | 0.47 | 0.03 | 1.3 | 0.15; 2.0 |
+| Write: forwarding, with the next two | | | 12.9 | 52 | 43; 61 |
+| Write: until sealed | 1.4 | 15 | | | |
+| Write: commit | 5.8 | 20 | | | |
+| Log sync | 0.39 | 3.6 | 0.47 | 6.0 | 3.0; 8.7 |
+| Page miss | 0.01 | 0.57 | 0.01 | 1.2 | 0.06; 1.6 |
+
+| Cores of 8 | Busy, with the tunnel | Stolen | Idle |
+|---|---|---|---|
+| The two that led | 4.6, 5.0 | 0.8, 0.3 | 2.4, 2.4 |
+| The others | 3.4 to 3.6 | 0.9 to 1.7 | 2.6 to 3.4 |
+
+**Requests wait for the network.** A typical read is two round trips of about 5 ms and 0.03 ms of SQL; a typical write is three, 0.5 ms of
+sync and 1.4 ms at the writer. The slowest are those of the machines with stolen time, in every stage. Little is left for the product here.
+
+The run starts in 9 s, against 12 to 48, and its rows are audited in 38 s, against 4 to 5 minutes. **Comparing the replicas takes
+226 s**, because each node hashes every row on one thread, and each client asks for that.
+
+## Standard size
+
+One 32-core machine, 2 GB, 90 s with five kills, one of them the leader's, and clients that act like ordinary drivers
+(`--driver-timeout 1s`). Three alternating runs of 688692d5 and 0d1d4c15, in the order of their stolen cores.
+
+| | 0.5.0 | 0d1d4c15 |
+|---|---|---|
+| Stolen cores | 0.0; 0.5; 0.9 | 0.0; 0.0; 1.4 |
+| p50 | 0.21–0.25 / 1.2–1.8 | 0.20–0.26 / 1.2–1.8 |
+| p99 | 1.4 / 6.1; 2.6 / 12; 4.4 / 12 | **1.9 / 7.7; 1.9 / 8.3; 41 / 60** |
+| p99.9 | 178 / 193; 240 / 256; 188 / 199 | 36 / 47; 33 / 47; 195 / 223 |
+| Write stall at the leader's kill | 205; 267; 172 | 20; 21; 51 |
+| Until its 2,000 connections are replaced | 319; 372; 326 | 185; 168; 326 |
+| Longest time with a voter missing, s | 12 to 13 | 3.0; 3.9; 8.2 |
+
+The limit is a p99 of 0.3 / 1.4 ([prototype](generator-pacing.md#the-floor)). The two quiet runs had these stages on the leader, as p50 and p99:
+
+| Queue | Confirmation | Read execution | Until sealed | Commit | Log sync |
+|---|---|---|---|---|---|
+| 0.02, 0.35 | 0.12, 1.0 | 0.02, 0.10 | 0.3, 3.9–4.4 | 0.85, 3.9–4.3 | 0.35, 1.1 |
+
+**The p99 is worse than in 0.5.0, and the tail beyond it better.** Without churn, on 0.4 GB, the two releases are equal within
+the noise: 0.37–0.62 / 2.9–3.0 and 0.41–0.76 / 2.3–3.6 with the same generator, and 0.38–0.52 / 2.4–2.9 without any health work.
+Two causes remain, which we have not separated:
+
+- Transfers are now several times as fast, and their seconds have a p99 of 3.8–7.4 / 12–18. Syncs are fast meanwhile, but followers wait 2.2 ms for a processor at p99.
+- The generator no longer scans the tables at its start, which had warmed the leader's cache. With a warm-up of 5 s the write p99 was 4.0 and 4.5, and with 25 s it was 3.3. Compare releases with one generator.
+
+One run of the three had an unplanned second change of leader, and each had one log line about a slow member. We did not keep the
+lines. The policy has since stopped counting a learner's delays and the first second of a term.
