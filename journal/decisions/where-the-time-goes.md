@@ -69,10 +69,13 @@ The limit is a p99 of 0.3 / 1.4 ([prototype](generator-pacing.md#the-floor)). Th
 
 **The p99 is worse than in 0.5.0, and the tail beyond it better.** Without churn, on 0.4 GB, the two releases are equal within
 the noise: 0.37–0.62 / 2.9–3.0 and 0.41–0.76 / 2.3–3.6 with the same generator, and 0.38–0.52 / 2.4–2.9 without any health work.
-Two causes remain, which we have not separated:
+Two causes remain:
 
 - Transfers are now several times as fast, and their seconds have a p99 of 3.8–7.4 / 12–18. Syncs are fast meanwhile, but followers wait 2.2 ms for a processor at p99.
 - The generator no longer scans the tables at its start, which had warmed the leader's cache. With a warm-up of 5 s the write p99 was 4.0 and 4.5, and with 25 s it was 3.3. Compare releases with one generator.
 
-One run of the three had an unplanned second change of leader, and each had one log line about a slow member. We did not keep the
+Two later runs of 48 s on 1.1 GB, after a warm-up of 12 s and with a replacement every 12 s, point to the first. They had 0.71–0.93 / 5.6–6.0 in all,
+0.45 / 2.5–2.7 with all voters, and 2.2–2.7 / 10–12 with one missing. **The seconds of a replacement are the next bottleneck.**
+
+One of the three earlier runs had an unplanned second change of leader, and each had one log line about a slow member. We did not keep the
 lines. The policy has since stopped counting a learner's delays and the first second of a term.
