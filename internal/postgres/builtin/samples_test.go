@@ -67,7 +67,7 @@ var textSamples = func() map[string]string {
 		"digest:1 hmac:2":     "md5|SHA1|sha224|sha256|sha384|sha512",
 		"regex:flags":         "|g|i|gi|n|x|z", "similar_to_escape:1 like_escape:1": `|\|a|é|ab`,
 		"to_char:1 to_date:1 to_timestamp:1": timeTemplates, "to_char:number to_number:1": numberTemplates,
-		"to_date:0 to_timestamp:0": "2024-02-29|2024-02-29 13:45:56|05 Dec 2000|December 5, 2000|20240229|2024-060|11:05 PM|2023-02-29|24-1-5|2024-02-29T13:45:56.789+05:30| 2024/ 2/3|2024|12.02.1999|x|",
+		"to_date:0 to_timestamp:0": "2024-02-29|2024-02-29 13:45:56|05 Dec 2000|December 5, 2000|20240229|2024-060|11:05 PM|2023-02-29|24-1-5|2024-02-29T13:45:56.789+05:30|2024-02-29 13:45:56 -08|2024-02-29 13:45:56-03:30|2024-02-29T13:45:56.5Z| 2024/ 2/3|2024|12.02.1999|x|",
 		"to_number:0":              "12,454.8-|1234.56|-12| 0012|$1,000.00|<5>|1.5|x|",
 	} {
 		for key := range strings.FieldsSeq(keys) {
@@ -78,7 +78,7 @@ var textSamples = func() map[string]string {
 }()
 
 const timeTemplates = `YYYY-MM-DD|YYYY-MM-DD HH24:MI:SS|DD Mon YYYY|Month DD, YYYY|FMMonth FMDDth, YYYY|YYYYMMDD|YYYY-DDD|HH12:MI AM|HH:MI:SS.MS p.m.|YY-MM-DD|YYYY-MM-DD"T"HH24:MI:SS.MSTZH:TZM|` +
-	`DD.MM.YYYY|Day DY dy D ID|IYYY-IW IDDD IY|WW W Q CC J|Y,YYY YYY Y BC b.c.|RM rm MON month|US FF1 FF4 SSSS|TZ tz OF|"Q"Q \"YYYY|DDTH FMHH24|YYYY|`
+	`YYYY-MM-DD"T"HH24:MI:SS.USOF|YYYY-MM-DD HH24:MI:SS OF|DD.MM.YYYY|Day DY dy D ID|IYYY-IW IDDD IY|WW W Q CC J|Y,YYY YYY Y BC b.c.|RM rm MON month|US FF1 FF4 SSSS|TZ tz OF|"Q"Q \"YYYY|DDTH FMHH24|YYYY|`
 
 const numberTemplates = "999|9999.99|FM999,999.00|0000|FM990.999|S999|999S|999MI|MI999|PL999|SG999|999PR|L999G999D99|$9,999.99|FM9.9|.99|99V99|999th|RN|FMRN|9.99EEEE|9 9 9|\"n=\"99|B999|99G999D9S|"
 

@@ -32,7 +32,7 @@ type timeParser struct {
 
 // numberWidths has the numeric keywords, with their lengths in the input where no separator ends them.
 var numberWidths = map[string]int{"YYYY": 4, "YYY": 3, "YY": 2, "Y": 1, "MM": 2, "DD": 2, "DDD": 3, "HH": 2, "HH12": 2, "HH24": 2, "MI": 2, "SS": 2, "MS": 3, "US": 6,
-	"SSSS": 4, "SSSSS": 5, "FF1": 1, "FF2": 2, "FF3": 3, "FF4": 4, "FF5": 5, "FF6": 6, "TZH": 2, "TZM": 2, "Q": 1}
+	"SSSS": 4, "SSSSS": 5, "FF1": 1, "FF2": 2, "FF3": 3, "FF4": 4, "FF5": 5, "FF6": 6, "TZH": 2, "TZM": 2, "OF": 2, "Q": 1}
 
 const spaces = " \t\n\r\v\f"
 
@@ -66,7 +66,7 @@ func (t TimeTemplate) ParseTime(input string) (ParsedTime, error) {
 			continue
 		}
 		isDelimited := current.isTrimmed || current.ordinalSuffix != "" || next.text == "" ||
-			next.keyword == "" && next.text[0]-'0' > 9 || next.keyword != "" && (numberWidths[next.keyword] == 0 || next.keyword == "TZH")
+			next.keyword == "" && next.text[0]-'0' > 9 || next.keyword != "" && (numberWidths[next.keyword] == 0 || next.keyword == "TZH" || next.keyword == "OF")
 		if err := p.readField(current, isDelimited, input); err != nil {
 			return ParsedTime{}, err
 		}
@@ -183,7 +183,7 @@ func (p *timeParser) readField(current item, isDelimited bool, wholeInput string
 	if numberWidths[current.keyword] == 0 {
 		return p.readName(current)
 	}
-	if current.keyword == "TZH" { // A separator of the template may have consumed the minus sign.
+	if current.keyword == "TZH" || current.keyword == "OF" { // A separator of the template may have consumed the minus sign.
 		consumed := wholeInput[:len(wholeInput)-len(p.input)]
 		if p.offsetSign = 1; strings.HasPrefix(p.input, "-") || !strings.HasPrefix(p.input, "+") && p.skippedCount > 0 && strings.HasSuffix(consumed, "-") {
 			p.offsetSign = -1
@@ -224,6 +224,12 @@ func (p *timeParser) readField(current item, isDelimited bool, wholeInput string
 	case "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6":
 		field, number, p.precision = &p.microsecond, number*int(powersOfTen[max(6-length, 0)]), numberWidths[current.keyword]
 	case "TZH":
+		field = &p.offsetHour
+	case "OF":
+		var hasMinutes bool
+		if p.input, hasMinutes = strings.CutPrefix(p.input, ":"); hasMinutes && err == nil {
+			p.offsetMinute, _, err = p.readNumber(current, isDelimited)
+		}
 		field = &p.offsetHour
 	case "TZM":
 		field, p.offsetSign = &p.offsetMinute, cmp.Or(p.offsetSign, 1)
