@@ -27,6 +27,8 @@ func (r *Router) Query(ctx context.Context, request *query.Request, results quer
 			err = r.checkIntegrityLocally(ctx, request, tracked)
 		} else if isLocal {
 			err = r.queryLocally(ctx, request, tracked)
+		} else if err == nil && r.requestExceedsClusterVersion(request) {
+			err = replicator.ErrNotServing
 		} else if err == nil {
 			r.Traffic.ForwardedReadCount.Add(1)
 			defer latency.ReadForwarding.RecordSince(timeutil.ReadMonotonicClock())
@@ -49,6 +51,8 @@ func (r *Router) Describe(ctx context.Context, statement *query.Statement) (desc
 		if isLocal {
 			description, err = r.Machine.Readers.Describe(ctx, statement)
 			err = r.ClassifyReadError(err)
+		} else if err == nil && r.exceedsClusterVersion(statement) {
+			err = replicator.ErrNotServing
 		} else if err == nil {
 			description, err = leader.Describe(ctx, statement)
 		}

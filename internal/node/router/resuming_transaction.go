@@ -57,6 +57,9 @@ func hasWritesOrLocks(open service.ResumableTransaction) bool {
 }
 
 func (t *resumingTransaction) Run(ctx context.Context, statement *query.Statement, results query.ResultWriter) error {
+	if err := t.router.checkClusterVersion(ctx, statement); err != nil {
+		return err
+	}
 	statement, results = requoteStatement(statement, results)
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
@@ -93,6 +96,9 @@ func (t *resumingTransaction) runLocked(ctx context.Context, statement *query.St
 }
 
 func (t *resumingTransaction) Describe(ctx context.Context, statement *query.Statement) (description *query.Description, err error) {
+	if err := t.router.checkClusterVersion(ctx, statement); err != nil {
+		return nil, err
+	}
 	t.lockForCall(ctx)
 	defer t.unlockAfterCall()
 	err = t.retryCallLocked(ctx, func() (_ bool, err error) {

@@ -12,16 +12,17 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/writer"
-	"quorate/internal/storage/changeset"
 )
-
-var errNeedsRelease060 = query.NewError(query.ClassInvalid,
-	"not executed: PostgreSQL databases need cluster version 6, which begins once every member runs release 0.6.0 or later")
 
 // Execute implements service.Database.
 func (r *Router) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (index uint64, err error) {
 	ctx, cancel := r.applyStatementTimeout(ctx, request)
 	defer cancel()
+	if r.requestExceedsClusterVersion(request) {
+		if err := r.checkClusterVersion(ctx, &request.Statements[0]); err != nil {
+			return 0, err
+		}
+	}
 	startTime := time.Now()
 	request, results = requoteNames(request, results)
 	if request.Batched { // The key finds the job again on the next leader.
@@ -74,7 +75,7 @@ func (r *Router) executeLocally(ctx context.Context, request *query.Request, now
 	if err := r.checkRetryIndex(ctx, request.RetrySinceIndex); err != nil {
 		return writer.Result{}, err
 	}
-	if len(request.Statements) > 0 && request.Statements[0].IsPostgres() && r.Machine.GetClusterVersion() < changeset.Format060 {
+	if r.requestExceedsClusterVersion(request) {
 		return writer.Result{}, errNeedsRelease060
 	}
 	command := writer.NewCommand(request, now)
