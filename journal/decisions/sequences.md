@@ -25,6 +25,8 @@ must draw the same values, also on the next leader. Tests and people also expect
 - The values of a transaction's statement travel in its `rowid.Log`, under the name of the sequence's storage, so its log format did not change.
 - The writer can run one request several times: after a failure in its group, and again as a job. A table of 1,024 recent statements gives those runs the same
   values. Without it, a bulk insert into a fresh table would start wherever the abandoned attempt had stopped.
+- A statement that is repeated at read committed receives the values of its last attempt. Before that, a concurrent schema change made 6 of 1,500 calls of
+  `nextval` skip a value, which looked like a lost `setval`.
 - Only the writer loads a counter. A transaction that begins between a restore and its publication has the old file, and would load a stale row for good.
 - A sequence that the transaction has created or restarted has a new row that nobody else sees, so the statement updates the row itself. `ALTER SEQUENCE` without
   `RESTART` keeps the row: with a copy, older transactions would go on drawing from the former counter.

@@ -132,6 +132,22 @@ func TestSequenceLeavesNoGapAtRestartOrRepetition(t *testing.T) {
 	requireEqual(t, d.MustRun("SELECT count(*), max(id), (SELECT last_value FROM orders_id_seq) FROM orders"), "20002|20002|20002")
 }
 
+func TestRepeatedStatementAtReadCommittedKeepsItsSequenceValues(t *testing.T) {
+	node := newTestNode(t)
+	d := node.CreateDatabase("shop", createOrderSQL)
+	first, second := node.beginReadCommitted(), node.beginReadCommitted()
+	requireEqual(t, first.runPostgres(d, "INSERT INTO orders (code) VALUES ('a') RETURNING id"), "1")
+	isWaiting, getResult := node.startCall(func() string {
+		return second.runPostgres(d, "INSERT INTO orders (code) VALUES ('a'), ('b') ON CONFLICT DO NOTHING RETURNING id")
+	})
+	first.mustCommit()
+	requireEqual(t, isWaiting, true)
+	requireEqual(t, getResult(), "3")
+	requireEqual(t, second.runPostgres(d, insertOrderSQL), "4")
+	second.mustCommit()
+	requireEqual(t, d.MustRun(insertOrderSQL), "5")
+}
+
 func TestTransactionKeepsItsSequenceValuesOnTheNextLeader(t *testing.T) {
 	node := newTestNode(t)
 	d := node.CreateDatabase("shop", createOrderSQL)

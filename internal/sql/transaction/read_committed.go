@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/platform/mutation"
 	"quorate/internal/query"
+	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
@@ -55,6 +56,8 @@ type readCommitted struct {
 	skipCount   int
 	results     bufferedResults
 	pages       []uint32
+	// sequenceValues holds what the last successful attempt has drawn. A repetition reuses it, and so leaves no gap.
+	sequenceValues rowid.Log
 }
 
 // attempt is what one run of a statement has done to the private copy.
@@ -259,12 +262,13 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 		r.results.discardRows()
 		return run, err
 	}
+	r.sequenceValues = s.AppendSequenceValues(nil, statement)
 	run.isWrite = s.StatementTraits()&session.TraitsWithEffects != 0
 	connection.digester.HashOutcome(run.outcome)
 	run.observed = writer.Observation{
 		UnixMilliseconds: environment.UnixMilliseconds, Ordinal: environment.Ordinal, Digest: connection.digester.Digest(), LastInsertID: run.outcome.LastInsertID,
 	}
-	t.describeAttemptLocked(&run, statement)
+	t.describeAttemptLocked(&run)
 	if !run.isWrite || run.needsSerializable {
 		connection.SuspendWithoutNewChanges(&t.suspended, counters)
 		return run, nil
@@ -280,7 +284,7 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 }
 
 // describeAttemptLocked follows a successful run, and sets the locks that it needs and the way to repeat it.
-func (t *Transaction) describeAttemptLocked(run *attempt, statement *query.Statement) {
+func (t *Transaction) describeAttemptLocked(run *attempt) {
 	const incrementShape = sqlite.ShapeDependsOnTarget | sqlite.ShapeAdds
 	r, s := &t.readCommitted, t.connection.Session
 	reads, rows, changeCount, observed := s.GetReads(), &s.ChangedRows, s.ChangeLog().ChangeCount(), &run.observed
@@ -300,7 +304,7 @@ func (t *Transaction) describeAttemptLocked(run *attempt, statement *query.State
 			observed.Repetition = writer.RepeatInsertion
 		}
 	case reads.Shape == incrementShape && reads.ProgramCount == 1 && changeCount == 1 && len(rows.Keys) == 1 && len(rows.Others) == 1 &&
-		len(s.AppendSequenceValues(nil, statement)) == 0:
+		len(r.sequenceValues) == 0:
 		run.isCoveredByLocks, observed.Repetition = true, writer.RepeatIncrement
 		rowMode, values = rowlock.ModeCommutative, s.GetFirstRowValues()
 	default:
@@ -393,6 +397,7 @@ func (t *Transaction) deactivateReadCommitted() {
 // newEnvironment returns the environment of the next statement, without its ordinal.
 func (t *Transaction) newEnvironment(statement *query.Statement) session.Environment {
 	environment := t.log.Environment
+	environment.Rowids = t.readCommitted.sequenceValues
 	if statement.EnforcesTypes { // SQLite's dialect has the time of the statement, and PostgreSQL's that of the transaction.
 		environment.UnixMilliseconds = time.Now().UnixMilli()
 	}

@@ -43,6 +43,7 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 		t.claims.owner.Timeout = unlimitedLockTimeout
 	}
 	if t.readCommitted.isActive {
+		defer func() { t.readCommitted.sequenceValues = nil }()
 		err := t.runReadCommittedLocked(statement, results)
 		if errors.Is(err, errNeedsSerializable) {
 			err = t.continueAsSerializableLocked()
