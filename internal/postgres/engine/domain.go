@@ -20,6 +20,25 @@ func init() {
 	}
 }
 
+// convertDomainParameters applies the modifier and the constraints of each domain in parameterTypes to its element of values.
+func (e *Executor) convertDomainParameters(parameterTypes []*types.Type, values []query.Value) (err error) {
+	for index, domain := range parameterTypes {
+		if domain.Base == nil {
+			continue
+		}
+		if values[index].Kind() != query.KindNull {
+			values[index], err = domain.Base.ApplyModifier(values[index], domain.BaseModifier, false)
+		}
+		if err == nil {
+			err = e.checkDomain(domain.OID, values[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkDomain fails if value violates a constraint of the domain with the given OID.
 func (e *Executor) checkDomain(oid catalog.OID, value query.Value) (err error) {
 	scope := e.names.scope

@@ -261,6 +261,9 @@ func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount
 		return 0, err
 	}
 	e.parameterBuffer = inputs.Parameters
+	if err := e.convertDomainParameters(plan.ParameterTypes, inputs.Parameters); err != nil {
+		return 0, err
+	}
 	if plan.IsWrite {
 		if err := e.requestAccess(AccessRows, plan.Verb); err != nil {
 			return 0, err
