@@ -148,6 +148,24 @@ func TestRepeatedStatementAtReadCommittedKeepsItsSequenceValues(t *testing.T) {
 	requireEqual(t, d.MustRun(insertOrderSQL), "5")
 }
 
+func TestKeyedTransactionIsRepeatableUnlessItsClientSawASequenceValue(t *testing.T) {
+	for _, options := range []service.TransactionOptions{{}, readCommittedOptions} {
+		node := newTestNode(t)
+		d := node.CreateDatabase("shop", createOrderSQL)
+		commitWithKey := func(sql string) error {
+			open := node.beginWithOptions(options)
+			open.runPostgres(d, sql)
+			return open.Commit(t.Context(), sql)
+		}
+		for range 2 {
+			require.NoError(t, commitWithKey("INSERT INTO orders DEFAULT VALUES"))
+		}
+		require.NoError(t, commitWithKey(insertOrderSQL))
+		requireContains(t, fmt.Sprint(commitWithKey(insertOrderSQL)), "already used")
+		requireEqual(t, d.MustRun("SELECT id FROM orders ORDER BY id"), "1\n3")
+	}
+}
+
 func TestTransactionKeepsItsSequenceValuesOnTheNextLeader(t *testing.T) {
 	node := newTestNode(t)
 	d := node.CreateDatabase("shop", createOrderSQL)

@@ -72,6 +72,9 @@ func (d *Digester) EndStatement(outcome query.Outcome) error {
 // HashOutcome omits LastInsertID, which only some clients receive.
 func (d *Digester) HashOutcome(outcome query.Outcome) {
 	outcome.LastInsertID = 0
+	if effects := outcome.Effects; effects != nil && len(effects.Sequences) > 0 { // A retry draws other values, which its client need not see.
+		outcome.Effects = &query.Effects{Notices: effects.Notices, SettingChanges: effects.SettingChanges}
+	}
 	d.recorder.recordOutcome(outcome)
 	d.hashRecord()
 }
