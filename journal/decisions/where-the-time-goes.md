@@ -44,7 +44,7 @@ further 40 s directly after the floor, not audited, had 25–65 / 46–95 in per
 sync and 1.4 ms at the writer. The slowest are those of the machines with stolen time, in every stage. Little is left for the product here.
 
 The run starts in 9 s, against 12 to 48, and its rows are audited in 38 s, against 4 to 5 minutes. **Comparing the replicas takes
-226 s**, because each node hashes every row on one thread, and each client asks for that.
+226 s**, because each node hashes every row on one thread, and both clients asked for that. Now only the first does, which is not timed.
 
 ## Standard size
 

@@ -229,7 +229,7 @@ func (s *system) measureCases(ctx context.Context, options Options, runScript sc
 		}
 	}
 	if ctx.Err() == nil {
-		s.auditSystem(ctx, &result)
+		s.auditSystem(ctx, &result, options.Partition)
 	}
 	return result
 }
@@ -303,7 +303,7 @@ func (s *session) waitFor(ctx context.Context, duration time.Duration) error {
 	return s.load.WaitUntil(ctx, s.load.GetElapsed()+duration)
 }
 
-func (s *system) auditSystem(ctx context.Context, result *Result) {
+func (s *system) auditSystem(ctx context.Context, result *Result, partition workload.Partition) {
 	s.options.printProgress("Checking every acknowledged write")
 	if s.client != nil && s.cluster != nil {
 		result.addError("reconnect to the cluster", s.reconnectQuorate(ctx))
@@ -312,9 +312,10 @@ func (s *system) auditSystem(ctx context.Context, result *Result) {
 	startTime := time.Now()
 	result.Audit, err = s.ledger.AuditDatabase(ctx, s.database)
 	result.addError("audit the database", err)
-	auditTime := time.Since(startTime)
-	s.verifyReplicas(ctx, result)
-	s.options.printProgress("Checked the rows in %.1f s, and the replicas in %.1f s", auditTime.Seconds(), (time.Since(startTime) - auditTime).Seconds())
+	s.options.printProgress("Checked the rows in %.1f s", time.Since(startTime).Seconds())
+	if partition.IsFirst() { // Each comparison reads the whole database on every node.
+		s.verifyReplicas(ctx, result)
+	}
 }
 
 // verifyReplicas compares Quorate's replicas, and checks that no local node has exited.

@@ -9,6 +9,9 @@ type Partition struct{ index, otherCount int64 }
 // Count returns the number of clients.
 func (p Partition) Count() int { return int(p.otherCount + 1) }
 
+// IsFirst reports whether p is that of the first or the only client.
+func (p Partition) IsFirst() bool { return p.index == 0 }
+
 // MarshalText returns the form that UnmarshalText accepts.
 func (p Partition) MarshalText() ([]byte, error) {
 	return fmt.Appendf(nil, "%d/%d", p.index+1, p.Count()), nil

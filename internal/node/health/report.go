@@ -27,7 +27,7 @@ func (s *Service) logVerdicts(assessment *placement.Assessment) {
 	if hasBegun := current.isShedding && !s.logged.isShedding; hasBegun && assessment.Self.IsCold {
 		s.config.Logger.Info("leaving clients to other nodes until the cache is warm")
 	} else if hasBegun {
-		s.config.Logger.Warn("asking clients to use other nodes", "cause", assessment.Self.SlowCause, "delay", assessment.Self.Delay)
+		s.config.Logger.Warn("asking clients to use other nodes", "cause", cmp.Or(assessment.Self.SlowCause, "the leader's measurements"), "delay", assessment.Self.Delay)
 	} else if s.logged.isShedding && !current.isShedding {
 		s.config.Logger.Info("accepting clients again")
 	}
