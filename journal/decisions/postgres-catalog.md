@@ -63,4 +63,4 @@ the searches by rowid, so that must not be an ordinal.
    `CREATE DATABASE ... TEMPLATE`, the schema `sqlite`, and `quorate migrate`.
 6. `pg_type` lacks the row types of the catalog's own relations and the domains of `information_schema`. `pg_proc` lacks the functions with `internal` arguments.
 7. Small differences: 23503 names no constraint if `SET DEFAULT` sets the key that is being deleted; `ON UPDATE CASCADE` does not copy a change of scale, such as 1.0 to 1.00;
-   `pg_proc` lacks the functions of extensions, and `pg_extension` lacks `plpgsql`.
+   `pg_proc` lacks the functions of extensions; `UNLOGGED` is not recorded, so `pg_dump` omits it.

@@ -14,9 +14,10 @@ import (
 // This file has the other tables and the views of pg_catalog.
 
 const (
-	utf8Encoding         = 6
-	defaultTablespaceOID = 1663
-	internalLanguageOID  = 12
+	utf8Encoding           = 6
+	defaultTablespaceOID   = 1663
+	internalLanguageOID    = 12
+	proceduralExtensionOID = 15000
 	// sessionUserOID is that of the role of the session's user, unless that is OwnerName.
 	sessionUserOID catalog.OID = 11
 	// The role pg_database_owner owns the schema public.
@@ -41,6 +42,7 @@ func init() {
 		}
 	})
 	define("pg_extension", onCatalog, func(b *builder) {
+		b.addRow("oid", proceduralExtensionOID, "extname", catalog.LanguageProcedural, "extowner", catalog.OwnerOID, "extnamespace", catalog.SystemSchemaOID, "extversion", "1.0")
 		for _, available := range catalog.AvailableExtensions {
 			if extension := b.scope.FindExtension(available.Name); extension != nil {
 				b.addRow("oid", extension.OID, "extname", extension.Name, "extowner", catalog.OwnerOID, "extnamespace", extension.Schema, "extversion", available.Version)
@@ -106,6 +108,14 @@ func init() {
 				if table.Kind == catalog.KindTable && (!table.IsSystem() || strings.Contains(name, "_all_")) {
 					b.addRow("relid", table.OID, "schemaname", b.getSchemaName(table), "relname", table.Name)
 				}
+			}
+		})
+	}
+	for _, name := range []string{"pg_stat_user_indexes", "pg_statio_user_indexes"} {
+		define(name, onCatalog, func(b *builder) {
+			for _, index := range b.listUserRelations(catalog.KindIndex) {
+				table := b.scope.FindRelationByOID(index.Index.Table)
+				b.addRow("relid", table.OID, "indexrelid", index.OID, "schemaname", b.getSchemaName(table), "relname", table.Name, "indexrelname", index.Name)
 			}
 		})
 	}

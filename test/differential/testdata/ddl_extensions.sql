@@ -13,6 +13,8 @@ ALTER SCHEMA tools RENAME TO renamed;
 INSERT INTO item (name) VALUES ('c') RETURNING hash;
 COMMENT ON EXTENSION pgcrypto IS 'Hashes';
 SELECT extname, extversion, extnamespace::regnamespace::text, obj_description(oid, 'pg_extension') FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY 1;
+SELECT extname, extversion, extnamespace::regnamespace::text FROM pg_extension ORDER BY 1;
+SELECT schemaname, relname, indexrelname, indexrelid::regclass::text FROM pg_stat_user_indexes;
 SELECT name, default_version, installed_version FROM pg_available_extensions WHERE name = 'pgcrypto';
 DROP EXTENSION "uuid-ossp" CASCADE;
 DROP EXTENSION IF EXISTS "uuid-ossp";
