@@ -80,6 +80,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [page-compression](decisions/page-compression.md) | Page compression | current |
 | [page-patches](decisions/page-patches.md) | Executing on the leader and replicating page patches | current |
 | [page-store](decisions/page-store.md) | A page store instead of SQLite's WAL | current |
+| [peak-load](decisions/peak-load.md) | A peak of three times the rated load | in progress |
 | [postgres-catalog](decisions/postgres-catalog.md) | The catalog, schema changes and the engine of PostgreSQL databases | in progress |
 | [postgres-lowering](decisions/postgres-lowering.md) | Lowering PostgreSQL's queries to SQLite | current |
 | [postgres-protocol](decisions/postgres-protocol.md) | PostgreSQL protocol: one request for each transaction | current |
@@ -133,6 +134,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [typed-tables](decisions/typed-tables.md) | Types belong to the table | current |
 | [upgrade](decisions/upgrade.md) | Opening the data of 0.1.0 and 0.2.0 | current |
 | [user-test](decisions/user-test.md) | User test | review of an earlier release |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | Where the main job's time goes | in progress |
 | [write-path-review](decisions/write-path-review.md) | Review of the write path of 0.3.0 | review of an earlier release |
 | [writer-headroom](decisions/writer-headroom.md) | Headroom of the writer with page patches | current |
 | [writer-speed](decisions/writer-speed.md) | Speed of the writer and the readers | current |
