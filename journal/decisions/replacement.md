@@ -34,6 +34,16 @@ stabilization period of 0.5 s **the limit is about 1.0 s**.
 run is no better than before, although a voter is missing for a fifth of the time. The two builds differ in much else, too. Log syncs stay
 at 1.0 to 1.5 ms while the followers' queue delay rises to 2.2 ms, so the cause is probably processor contention.
 
+Two ways to soften it, with five graceful stops in 45 s. Two further runs lost 3.7 and 5.1 cores to their host and are omitted.
+
+| Variant | Runs | p99 of the run | With a voter missing | Wiped; old image, s |
+|---|---|---|---|---|
+| As it is | 1 | 2.6 / 9.1 | 3.0 / 10.6 | 2.6; 1.9–2.0 |
+| `--snapshot-mib-per-second 400` | 1 | 2.0 / 7.5 | 2.5 / 9.1 | 4.1–4.6; 2.0–2.5 |
+| 2 workers on a source instead of 4; 3 inspectors and 3 store workers instead of 8 | 2 | 1.8 / 7.6–7.9 | 2.3–3.0 / 9.3–10.1 | 2.5–3.8; 2.3–3.0 |
+
+Fewer threads look better than a lower rate, but the first row is one run with a high baseline, and those workers also hide the disk's latency at the full size. Nothing was changed.
+
 ### Full size
 
 Five machines with 8 cores and 31 GiB, 25.6 GB of pages, 15 GB of records. The hosts withheld 0 to 3.5 cores, changing by the second.
@@ -128,11 +138,12 @@ on up to four connections. Into three nodes on four busy cores, alternating runs
 
 `quorate-faults --clusters 2 --rate 400 -- --max-log-mib 8` passed 300 replacements. With `--production --clusters 3 --seed 11`, a later build passed 229, and then failed the limit of 2 s
 for a write stall by 11 ms, during blocked appends. The logs of all four other nodes were stalled at that moment, on a disk that other programs were using; no transfer was running.
+A third build passed 424 in 19 minutes with `--production --clusters 2 --seed 21`.
 
 ## Remaining work, in order
 
 1. The p99 during a transfer at the standard size. The pacer sees the leader's mean, first after 0.5 s, and starts without a limit. Try the members' p99 from `placement.Assessment`, a slow start,
-   and less work for each page: a source decodes each record only to verify it (3 µs of about 7), which the receiver repeats.
+   a limit on computing threads that is separate from the depth of I/O, and less work for each page: a source decodes each record only to verify it (3 µs of about 7), which the receiver repeats.
 2. Restore. From the archive, build the page store in an empty node's data directory (`Coverage.Restore`, whose `StoreGroup` can now run concurrently), start a cluster from it as
    `recover` does, and let the others fetch it. For a file, pipeline the steps, and send a checksummed backup during its check, which can only warn or repair. One large table is still checked on one thread.
 3. Measure hot pages with shedding, a disk capped at 125 MiB/s, a slow source and an old image at the full size, on hosts whose disks keep their rate. Compile the busy statements before clients arrive.
