@@ -8,6 +8,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 |---|---|---|
 | [advisory-locks](decisions/advisory-locks.md) | Advisory locks are granted through the log, and fence their holder's writes | current |
 | [allocation](decisions/allocation.md) | Allocation on the request path | current |
+| [application-survey](decisions/application-survey.md) | Application stacks on a PostgreSQL database | in progress |
 | [archive-ownership](decisions/archive-ownership.md) | Who may write a history | current |
 | [archive](decisions/archive.md) | Continuous backup | current |
 | [background-work](decisions/background-work.md) | Background work beside the main job | current |

@@ -2,7 +2,25 @@
 
 Status: current
 
-CI has 30 minutes on 2 cores from a cold cache. At 37869e2 it took 28 minutes from a warm one.
+## On 32 cores
+
+With its stages in sequence and one cluster package at a time, CI took 1,491 s on 2 cores, and more cores would have gained little.
+
+| Option | Result |
+|---|---|
+| Remove `-p 1` | Not tried: the tests of one package still run in sequence, and `test/cluster` alone takes minutes |
+| `t.Parallel`, with a semaphore for clusters | Not tried: it touches every test, excludes `t.Setenv`, and lets each node start workers for all 32 processors |
+| **One process for each cluster test, pinned to a pair of processors** | The conditions under which the deadlines were chosen. No test changed. 526 s on two pairs; 189 s on eight, with more tests and their compilation |
+
+The cluster tests get half of the processors, and the other stages share the rest. At f9414ef8, with a partly warm cache and other work on
+the machine, `.ci/run` took 378 s with its installation: race 351, unit 198, cluster 189, simulator 187 and lint 146. The tail is `sqltest` under the
+race detector, on one thread. Below 8 processors the stages run in sequence; the whole of that has not been timed since.
+
+Running each test of `sqltest` alone showed that 13 depended on an earlier test to start the pool of workers outside their `synctest` bubble.
+
+## On 2 cores
+
+CI had 30 minutes on 2 cores from a cold cache. At 37869e2 it took 28 minutes from a warm one.
 
 ## Where the time went
 
