@@ -16,7 +16,8 @@ The cluster tests get half of the processors, and the other stages share the res
 the machine, `.ci/run` took 378 s with its installation: race 351, unit 198, cluster 189, simulator 187 and lint 146. The tail is `sqltest` under the
 race detector, on one thread. Below 8 processors the stages run in sequence; the whole of that has not been timed since.
 
-Running each test of `sqltest` alone showed that 13 depended on an earlier test to start the pool of workers outside their `synctest` bubble.
+Running each test of `sqltest` alone showed that 13 depended on an earlier test to start a background goroutine outside their `synctest` bubble.
+`TestMain` now starts the workers. `TestWriteOutlastsManyShortHolders` and `TestTransactionCountAndIdleTimeAreBounded` still need an earlier test to start SQLite's supervisor.
 
 ## On 2 cores
 
