@@ -12,9 +12,13 @@ With its stages in sequence and one cluster package at a time, CI took 1,491 s o
 | `t.Parallel`, with a semaphore for clusters | Not tried: it touches every test, excludes `t.Setenv`, and lets each node start workers for all 32 processors |
 | **One process for each cluster test, pinned to a pair of processors** | The conditions under which the deadlines were chosen. No test changed. 526 s on two pairs; 189 s on eight, with more tests and their compilation |
 
-The cluster tests get half of the processors, and the other stages share the rest. At f9414ef8, with a partly warm cache and other work on
+At first the cluster tests got half of the processors, and the other stages shared the rest. At f9414ef8, with a partly warm cache and other work on
 the machine, `.ci/run` took 378 s with its installation: race 351, unit 198, cluster 189, simulator 187 and lint 146. The tail is `sqltest` under the
 race detector, on one thread. Below 8 processors the stages run in sequence; the whole of that has not been timed since.
+
+The next run, on 24 processors, failed three tests of `internal/node` under the race detector: their forwarding streams were silent for 3 s at the
+same time, and opening a node took 2 s. Two stages had each started 12 packages with up to 12 parallel tests on the same 12 processors. The unit and race
+stages now have a quarter of the processors each, and run two tests at a time in a package, which is the load for each processor that 2 cores had. No test changed.
 
 Running each test of `sqltest` alone showed that 13 depended on an earlier test to start a background goroutine outside their `synctest` bubble.
 `TestMain` now starts the workers. `TestWriteOutlastsManyShortHolders` and `TestTransactionCountAndIdleTimeAreBounded` still need an earlier test to start SQLite's supervisor.
