@@ -91,6 +91,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [postgres-values](decisions/postgres-values.md) | Types, encodings and built-in functions of PostgreSQL databases | current |
 | [processor-cache](decisions/processor-cache.md) | The writer and the processor's cache | current |
 | [processor-limit](decisions/processor-limit.md) | Fewer processors at moderate load | superseded |
+| [promise-check-060](decisions/promise-check-060.md) | Independent promise check of PostgreSQL databases and the upgrade | in progress |
 | [promise-check](decisions/promise-check.md) | Independent promise check | review of an earlier release |
 | [promotion](decisions/promotion.md) | Promotion, replacement and log retention | current |
 | [query-semantics](decisions/query-semantics.md) | Giving queries PostgreSQL's meaning | current |

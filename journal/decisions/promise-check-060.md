@@ -1,0 +1,31 @@
+# Independent promise check of PostgreSQL databases and the upgrade
+
+Status: in progress
+
+A model that wrote none of the code recorded what 16 psycopg clients sent and received in a PostgreSQL database on three processes. Faults were kills,
+pauses, graceful stops, wipes, old images, and killing or rebooting all nodes. The record was checked for lost, repeated and stale writes, sums of transfers,
+repeated sequence values, versioned updates, upserts, foreign keys, `SKIP LOCKED`, savepoints, triggers and advisory locks.
+
+| Commit | Faults | Successful operations | Violations |
+|---|---|---|---|
+| 4360ec20 | 142 | 165,028 | 0 |
+| 6008aa0c | 120 | 115,775 | 0 |
+| Three rolling upgrades from 0.5.0, two with wipes | | About 92,000 | 0 |
+
+The checker caught each of seven corruptions that were injected into the record. A first run reported 177 duplicates, because the workload repeated writes without keys.
+The checker is not in the repository: `quorate-faults` still needs such a workload.
+
+## Fixed
+
+- A repeated keyed transaction that inserted a serial key got 23Q01 instead of its first result.
+- `CREATE DATABASE` through an upgraded follower sent a frame that a leader of 0.5.0 could not decode.
+
+## Open
+
+1. A client holds an advisory lock on the leader and writes in a transaction, and that node pauses for over 10 s. Its `COMMIT` gets 57014, where the manual says 55000. Nothing commits.
+2. After a lock's holder was killed and leader changes followed, waits for the lock lasted up to 21 s. The manual says 10 s.
+3. `identity/earlier_tokens.go` still handles tokens without a lineage file, tokens of 0.4.0 without a progress file, and the file of incarnation starts. Their tests were deleted with the former-host records, and no replacement was found.
+
+## Not tested
+
+Five nodes, partitions, power loss, disk damage, TLS, archives, the eviction of keys, schema changes or `COPY` under faults, and more than about 100 MB.
