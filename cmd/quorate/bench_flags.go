@@ -102,6 +102,7 @@ func addFreightFlags(flags *pflag.FlagSet, options *bench.Options) {
 	flags.StringVar(&options.Pacing, "pacing", "", "how generator threads wait: sleep or poll (default: poll at a fixed rate, if processors are spare)")
 	flags.DurationVar(&options.DriverTimeout, "driver-timeout", 0,
 		"wait this long for a silent node, as an ordinary driver does (default: leave it like the Go client)")
+	flags.StringVar(&options.Database, "database", "quorate", "Quorate database: quorate, or a PostgreSQL database such as postgres")
 	flags.TextVar(&options.Schema, "schema", options.Schema, "`name` of the schema: freight or application")
 	flags.StringVar(&options.Routing, "routing", bench.RoutingLeader,
 		"nodes to which clients connect: "+strings.Join(bench.ListRoutings(), ", "))

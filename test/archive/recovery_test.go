@@ -30,7 +30,7 @@ type freightLoad struct {
 }
 
 func startFreightLoad(f *fixture) *freightLoad {
-	database, load := workload.NewClientDatabase(f.client), &freightLoad{fixture: f}
+	database, load := workload.NewClientDatabase(f.client, workload.DialectSQLite), &freightLoad{fixture: f}
 	dataset, err := workload.NewDataset(workload.SchemaFreight, 30_000, 1)
 	require.NoError(f.t, err)
 	_, err = workload.Load(f.newContext(), database, dataset, func(int64) {})
@@ -131,7 +131,7 @@ func TestDestroyedClusterIsRestoredToTheSecondBeforeAMistakenDelete(t *testing.T
 	f.waitForArchive()
 	f.runCommand(false, "choose one with --history", "restore")
 	f.runCommand(true, "Restored history "+clusterID, "restore", "--time", lastSecond.Format(time.RFC3339))
-	audit, err := load.ledger.AuditDatabase(f.newContext(), workload.NewClientDatabase(f.client))
+	audit, err := load.ledger.AuditDatabase(f.newContext(), workload.NewClientDatabase(f.client, workload.DialectSQLite))
 	require.NoError(t, err)
 	t.Logf("%+v", audit)
 	if audit.Violations.Count > 0 || audit.UnknownWriteCount > 0 || audit.AcknowledgedWriteCount != load.writeCount.Load() ||

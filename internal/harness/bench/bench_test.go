@@ -163,3 +163,17 @@ func TestComparisonUsesEachSystemsBestConnectionCount(t *testing.T) {
 		t.Errorf("text does not end with %q:\n%s", expected, &text)
 	}
 }
+
+func TestPostgresDatabaseServesBothSchemasThroughALeaderWipe(t *testing.T) {
+	for _, schema := range []workload.Schema{workload.SchemaFreight, workload.SchemaApplication} {
+		options := newTestOptions(t, ProtocolPostgres)
+		options.Database, options.Schema, options.StopMethods = "postgres", schema, ListStopMethods()
+		result, err := runBenchmark(t.Context(), options, func(ctx context.Context, s *session) error {
+			return newChurn(s).replaceTarget(ctx, churnFaults[0], true)
+		})
+		require.NoError(t, errors.Join(err, result.Check()))
+		if failureCount := result.Measurements[0].FailureCount; failureCount != 0 || result.Audit.AcknowledgedWriteCount == 0 {
+			t.Errorf("schema %s: %d failures and audit %+v, expected only acknowledged writes", schema, failureCount, result.Audit)
+		}
+	}
+}

@@ -65,6 +65,10 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 	} else if strings.HasPrefix(options.URLs[0], "http://") {
 		options.TLSConfig = nil
 	}
+	dialect := workload.DialectSQLite
+	if s.options.usesPostgresDatabase() {
+		options.Database, dialect = s.options.Database, workload.DialectQuoratePostgres
+	}
 	if s.client, err = client.New(options); err != nil {
 		return err
 	}
@@ -73,7 +77,8 @@ func (s *system) connectQuorate(ctx context.Context, options client.Options) (er
 		return err
 	}
 	config.User, config.Password, config.TLSConfig = options.User, options.Password, options.TLSConfig
-	s.name, s.database = systemQuorate, workload.NewClientDatabase(s.client)
+	config.Database = cmp.Or(options.Database, config.Database)
+	s.name, s.database = systemQuorate, workload.NewClientDatabase(s.client, dialect)
 	s.wireConfig = config
 	s.tracker = startLeaderTracker(ctx, options, s.routers, cmp.Or(s.options.Routing, RoutingLeader))
 	s.closers = append(s.closers, func() error { s.tracker.stop(); s.client.Close(); return nil })

@@ -106,8 +106,8 @@ func (o Options) validate() error {
 		if _, found := workload.Mixes[loadCase.Mix]; !found {
 			return fmt.Errorf("mix %q is not one of %q", loadCase.Mix, slices.Sorted(maps.Keys(workload.Mixes)))
 		}
-		if loadCase.Protocol != ProtocolPostgres && (loadCase.Protocol != ProtocolHTTP || o.isPostgres()) {
-			return fmt.Errorf("protocol %q is neither %q nor, for Quorate, %q", loadCase.Protocol, ProtocolPostgres, ProtocolHTTP)
+		if loadCase.Protocol != ProtocolPostgres && (loadCase.Protocol != ProtocolHTTP || o.isPostgres() || o.usesPostgresDatabase()) {
+			return fmt.Errorf("protocol %q is neither %q nor, for the database quorate, %q", loadCase.Protocol, ProtocolPostgres, ProtocolHTTP)
 		}
 		if loadCase.isInteractive() && (loadCase.Protocol != ProtocolPostgres || o.Schema != workload.SchemaFreight) {
 			return fmt.Errorf("mix %q needs protocol %q and schema %q", loadCase.Mix, ProtocolPostgres, workload.SchemaFreight)

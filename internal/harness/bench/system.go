@@ -37,6 +37,8 @@ type SystemOptions struct {
 	Client      client.Options
 	// Cluster describes the local cluster. A local PostgreSQL uses its NodeCount and Directory.
 	Cluster localcluster.Options
+	// Database is the Quorate database. It defaults to quorate; any other is an existing PostgreSQL database.
+	Database string
 	// Routing selects the Quorate nodes to which clients connect. It defaults to RoutingLeader.
 	Routing string
 	// CoresPerNode, if positive, restricts each local server to that many processors of its own.
@@ -99,6 +101,10 @@ func useSystem(ctx context.Context, options SystemOptions, use func(*system) err
 }
 
 func (o SystemOptions) isPostgres() bool { return o.PostgresURL != "" || o.Postgres.Prefix != "" }
+
+func (o SystemOptions) usesPostgresDatabase() bool {
+	return o.Database != "" && o.Database != "quorate"
+}
 
 func (o SystemOptions) isLocalQuorate() bool { return !o.isPostgres() && len(o.Client.URLs) == 0 }
 

@@ -55,7 +55,7 @@ func buildTriggerStatements(dialect Dialect) []string {
 		header = "CREATE TRIGGER app_bill_account AFTER INSERT ON app_invoices FOR EACH ROW "
 		update = "UPDATE app_accounts SET balance_cents = balance_cents + NEW.amount_cents WHERE id = NEW.account_id;"
 	)
-	if dialect == DialectPostgres {
+	if dialect.HasPostgresSemantics() {
 		return []string{
 			"CREATE FUNCTION app_bill_account() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + update + " RETURN NULL; END $$",
 			header + "EXECUTE FUNCTION app_bill_account()",

@@ -16,7 +16,15 @@ type Dialect int
 const (
 	DialectSQLite Dialect = iota
 	DialectPostgres
+	// DialectQuoratePostgres is a PostgreSQL database of Quorate. It gets the requests of DialectSQLite.
+	DialectQuoratePostgres
 )
+
+// IsQuorate reports whether the server has idempotency keys.
+func (d Dialect) IsQuorate() bool { return d != DialectPostgres }
+
+// HasPostgresSemantics reports whether definitions and isolation levels are PostgreSQL's.
+func (d Dialect) HasPostgresSemantics() bool { return d != DialectSQLite }
 
 // Row is one result row. Each value is in its text form.
 type Row [][]byte
@@ -30,11 +38,16 @@ type Database interface {
 }
 
 // NewClientDatabase returns a Database on a Quorate client, which retries through outages.
-func NewClientDatabase(cluster *client.Client) Database { return clientDatabase{cluster} }
+func NewClientDatabase(cluster *client.Client, dialect Dialect) Database {
+	return clientDatabase{cluster, dialect}
+}
 
-type clientDatabase struct{ client *client.Client }
+type clientDatabase struct {
+	client  *client.Client
+	dialect Dialect
+}
 
-func (clientDatabase) Dialect() Dialect { return DialectSQLite }
+func (d clientDatabase) Dialect() Dialect { return d.dialect }
 
 func (d clientDatabase) Execute(ctx context.Context, sql string) error {
 	_, err := d.client.Execute(ctx, sql)

@@ -94,7 +94,7 @@ func (v Variant) buildCounterStatements(kind Kind) (read, update Statement) {
 		update.SQL = "UPDATE accounts SET balance_cents = $1 WHERE id = $2"
 		update.Parameters = []Parameter{ParameterNewCounter, ParameterKey}
 	}
-	if v.Dialect == DialectPostgres && !v.IsSerializable {
+	if v.Dialect.HasPostgresSemantics() && !v.IsSerializable {
 		read.SQL += " FOR UPDATE" // Without the row lock, READ COMMITTED loses updates.
 	}
 	return read, update

@@ -71,7 +71,7 @@ func InsertBatches(
 func findDataset(ctx context.Context, database Database, schema Schema) (dataset Dataset, found bool, err error) {
 	marker := schema.GetTableName(markerTable)
 	countTables := "SELECT count(*) FROM sqlite_master WHERE name = '" + marker + "'"
-	if database.Dialect() == DialectPostgres {
+	if database.Dialect().HasPostgresSemantics() {
 		countTables = "SELECT count(to_regclass('" + marker + "'))"
 	}
 	var tableCount int64
@@ -93,11 +93,13 @@ func (d Dataset) buildSetupStatements(dialect Dialect) (before, after []string) 
 	if d.Schema == SchemaApplication {
 		definitions, after = applicationDefinitions+formatPortsInsert(), buildTriggerStatements(dialect)
 	}
-	if dialect == DialectPostgres {
+	if dialect.HasPostgresSemantics() {
 		definitions = generatedKeyPattern.ReplaceAllString(definitions, "$1 BIGSERIAL")
 		after = append(after,
 			fmt.Sprintf("ALTER SEQUENCE %s_id_seq RESTART %d", getName("shipment_events"), d.eventCount()+1),
 			fmt.Sprintf("ALTER SEQUENCE %s_id_seq RESTART %d", getName("invoices"), d.invoiceCount()+1))
+	}
+	if dialect == DialectPostgres {
 		for _, table := range d.describeTables() {
 			after = append(after, "VACUUM (FREEZE, ANALYZE) "+getName(table.name))
 		}

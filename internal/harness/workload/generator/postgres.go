@@ -49,7 +49,7 @@ type preparedStatement struct {
 	bindsIdempotencyKey bool
 }
 
-// NewPostgres returns the PostgreSQL protocol, for Quorate if variant has workload.DialectSQLite.
+// NewPostgres returns the PostgreSQL protocol.
 // The router's addresses replace the host and port of config.
 func NewPostgres(config *pgconn.Config, variant workload.Variant) Protocol {
 	protocol := &postgresProtocol{config: config, variant: variant}
@@ -60,7 +60,7 @@ func NewPostgres(config *pgconn.Config, variant workload.Variant) Protocol {
 			protocol.addStatement(kind, preparedStatement{Statement: statements[0]})
 			statements = statements[1:]
 		}
-		if kind.IsWrite() && variant.Dialect == workload.DialectSQLite {
+		if kind.IsWrite() && variant.Dialect.IsQuorate() {
 			statement := workload.Statement{SQL: "SELECT set_config('quorate.idempotency_key', $1, true)"}
 			protocol.addStatement(kind, preparedStatement{
 				Statement: statement, parameterOIDs: []uint32{pgtype.TextOID}, bindsIdempotencyKey: true,
@@ -120,7 +120,7 @@ func (p *postgresProtocol) connect(ctx context.Context, address string) (net.Con
 }
 
 func (p *postgresProtocol) openSession(ctx context.Context, address string, config *pgconn.Config) (*pgconn.PgConn, error) {
-	if login, err := p.getLogin(); err == nil && config.TLSConfig != nil && p.variant.Dialect == workload.DialectSQLite {
+	if login, err := p.getLogin(); err == nil && config.TLSConfig != nil && p.variant.Dialect.IsQuorate() {
 		return connectSecurely(ctx, address, config, login)
 	}
 	return pgconn.ConnectConfig(ctx, config)

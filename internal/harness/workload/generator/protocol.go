@@ -16,7 +16,7 @@ type Protocol interface {
 	// parseResponse fills an empty response, which then refers to data. An error means that data
 	// is malformed.
 	parseResponse(data []byte, response *response) (isComplete bool, err error)
-	// getVariant returns the statements' variant. Only workload.DialectSQLite has idempotency keys.
+	// getVariant returns the statements' variant.
 	getVariant() workload.Variant
 }
 

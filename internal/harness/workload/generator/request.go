@@ -208,7 +208,7 @@ func (w *worker) retryRequest(slot *slot, outcome outcome, cause error, delay ti
 	request := slot.request
 	request.mayHaveExecuted = request.mayHaveExecuted || outcome == outcomeUnknown && w.isLastStep(slot)
 	request.retryAt = w.readClock() + delay
-	canDuplicate := request.mayHaveExecuted && request.operation.Kind.IsWrite() && w.variant.Dialect == workload.DialectPostgres
+	canDuplicate := request.mayHaveExecuted && request.operation.Kind.IsWrite() && !w.variant.Dialect.IsQuorate()
 	if canDuplicate || request.retryAt >= request.deadline {
 		w.failRequest(&request)
 		return
