@@ -47,4 +47,5 @@ Random simulator seeds say nothing about detection: 5,000 passed with the protot
   the next 100,000 at 5af0e4ca, with 411,125 disk losses and 206,640 cold starts.
 
 The search's first oracle was wrong: it demanded every write of earlier incarnations, and so rejected an image that lacked only a group without entries.
-The tests of the deleted rules went with them.
+The tests of the deleted rules went with them. That also removed the only tests of tokens without a lineage or progress file, and of the starts file, which the upgrade still
+reads. `earlier_tokens_test.go` has them again; each of four mutations of `earlier_tokens.go` failed one.

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/raft"
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/codec"
 	"quorate/internal/storage/filesystem"
@@ -99,4 +101,94 @@ func TestTokenThatRelease050EvictedRefutesItsDisk(t *testing.T) {
 	require.NoError(t, filesystem.ReplaceFile(h.runtime, filepath.Join(filepath.Dir(path), evictedName), []byte(filepath.Base(path)+"\n")))
 	require.NoError(t, h.runtime.Remove(path))
 	h.restartProcess(ContinuityErased)
+}
+
+// Release 0.4.0 wrote neither file for some tokens, and an interrupted start of 0.5.0 could leave them out.
+func TestTokenWithoutALineageFileRefutesAnImageOfAnEarlierIncarnation(t *testing.T) {
+	for _, entryCount := range []int{0, 1, 40} {
+		h := newHost(t)
+		h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+		h.appendEntries(1)
+		image := h.disk.Clone()
+		h.appendEntries(2)
+		h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+		h.downgradeRuntime()
+		h.removeEarlierFiles(lineageSuffix, progressSuffix)
+		h.disk = image
+		former := h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+		h.appendEntries(entryCount)
+		h.moveTo(former, ContinuityErased)
+	}
+}
+
+func TestTokenWithoutOtherFilesKeepsACompleteDisk(t *testing.T) {
+	h := newHost(t)
+	h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+	h.downgradeRuntime()
+	h.removeEarlierFiles(lineageSuffix, progressSuffix)
+	former := h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+	h.appendEntries(40)
+	h.moveTo(former, ContinuityExtended)
+}
+
+func (h *host) removeEarlierFiles(suffixes ...string) {
+	for _, suffix := range suffixes {
+		require.NoError(h.t, h.runtime.Remove(h.getTokenPath()+suffix))
+	}
+}
+
+func TestTokenOfACopyRefutesADiskThatItCannotShowToBeAhead(t *testing.T) {
+	for name, downgrade := range map[string]func(h *host){
+		"equal log": func(h *host) {
+			h.appendEntries(1)
+			h.downgradeRuntime()
+		},
+		"another cluster": func(h *host) {
+			h.clusterID = membership.ClusterID{2}
+			require.NoError(t, h.store.Persist([]raft.Write{{HardState: &raft.HardState{Term: 4, ClusterID: h.clusterID}}}))
+			h.downgradeRuntime()
+			h.clusterID = membership.ClusterID{}
+		},
+		"no progress file": func(h *host) {
+			h.downgradeRuntime()
+			h.removeEarlierFiles(progressSuffix)
+		},
+		"outdated progress file": func(h *host) {
+			h.downgradeRuntime()
+			path := h.getTokenPath() + progressSuffix
+			content := h.readFile(h.runtime, path)
+			h.appendEntries(3)
+			h.downgradeRuntime()
+			require.NoError(t, filesystem.ReplaceFile(h.runtime, path, content))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			original := h.disk.Clone()
+			h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+			h.appendEntries(1)
+			downgrade(h)
+			h.disk = original
+			former := h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+			h.appendEntries(2)
+			h.moveTo(former, ContinuityErased)
+		})
+	}
+}
+
+// The disk's log no longer has the token's group, and its identity file names only the start of its last incarnation.
+func TestStartsFileShowsWhereTheIncarnationOfATokenEnded(t *testing.T) {
+	for expected, missingEntryCount := range map[ContinuityResult]int{ContinuityExtended: 0, ContinuityErased: 2} {
+		h := newHost(t)
+		image, endSequence := h.disk.Clone(), h.store.log.Position().Sequence
+		h.appendEntries(missingEntryCount)
+		h.downgradeRuntime()
+		h.disk = image
+		former := h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+		h.appendEntries(40)
+		h.moveTo(memoryfs.NewTmpfs(), ContinuityExtended)
+		content := codec.AppendUint(appendLineage([]byte(startsMagic+"\x01"), h.store.Lineage[1:2]), endSequence)
+		require.NoError(t, filesystem.ReplaceFile(h.disk, "/data/"+startsName, codec.AppendChecksum(content)))
+		h.moveTo(former, expected)
+	}
 }
