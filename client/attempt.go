@@ -30,6 +30,7 @@ type call struct {
 	idempotencyKey string
 	// hasGeneratedKey says that no earlier call had idempotencyKey. See keySource.reviewFirstRefusal.
 	hasGeneratedKey, hasRenewedMark bool
+	handleGeneratedKey              func(idempotencyKey string) // May be nil.
 	// retrySinceIndex, if positive, is a log index that precedes every attempt that may run.
 	retrySinceIndex uint64
 	// sentClusterID is the cluster ID of the last attempt, and markedClusterID that of the first with an unknown outcome.

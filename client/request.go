@@ -53,6 +53,9 @@ type Request struct {
 	// IdempotencyKey makes a repeated write return its first results without running again. It is
 	// printable ASCII without spaces. If it is empty and retries are enabled, a random key is used.
 	IdempotencyKey string
+	// HandleGeneratedKey, if set, receives each key that the client generates before an attempt carries it, so that the
+	// caller can follow the write's job. Only the last key can have run.
+	HandleGeneratedKey func(idempotencyKey string)
 	// RetrySinceIndex is Error.RetrySinceIndex of an earlier call with the same IdempotencyKey. If
 	// the cluster may have evicted that key, the write does not run and its outcome stays unknown.
 	RetrySinceIndex uint64
@@ -178,19 +181,20 @@ func (c *Client) buildDataCall(request *Request) (*call, error) {
 	if key == "" && request.RetrySinceIndex > 0 {
 		return nil, newError(ClassInvalid, "Request.RetrySinceIndex is %d, but Request.IdempotencyKey is empty", request.RetrySinceIndex)
 	}
-	if key == "" && !isRead && !c.options.DisableRetries {
-		key = c.keys.generateKey()
-	}
 	body, err := encodeStatements(request.Statements)
 	if err != nil {
 		return nil, newError(ClassInvalid, "%w", err)
 	}
-	return &call{
+	built := &call{
 		method: http.MethodPost, path: path, body: body, changesState: !isRead,
 		isSpread: isRead && !c.options.DisableReadSpreading, isCheapToResend: !request.Batched && len(body) <= maxCheapBodyBytes,
-		idempotencyKey: key, hasGeneratedKey: key != request.IdempotencyKey,
+		idempotencyKey: key, handleGeneratedKey: request.HandleGeneratedKey,
 		retrySinceIndex: request.RetrySinceIndex, isResumed: request.RetrySinceIndex > 0,
-	}, nil
+	}
+	if key == "" && !isRead && !c.options.DisableRetries {
+		c.keys.assignKey(built)
+	}
+	return built, nil
 }
 
 func (s Statement) mayWrite() bool { return script.MayWrite(s.SQL) }

@@ -17,11 +17,14 @@ type keySource struct {
 	refusedAt atomic.Pointer[time.Time]
 }
 
-func (s *keySource) generateKey() string {
+func (s *keySource) assignKey(call *call) {
+	call.idempotencyKey, call.hasGeneratedKey = api.NewTimedKey(time.Now()), true
 	if refusedAt := s.refusedAt.Load(); refusedAt != nil && time.Since(*refusedAt) < opaqueKeyPeriod {
-		return rand.Text()
+		call.idempotencyKey = rand.Text()
 	}
-	return api.NewTimedKey(time.Now())
+	if call.handleGeneratedKey != nil {
+		call.handleGeneratedKey(call.idempotencyKey)
+	}
 }
 
 // reviewFirstRefusal handles failure, the prompt answer to an attempt of call that no attempt with an unknown outcome preceded.
@@ -33,7 +36,7 @@ func (s *keySource) reviewFirstRefusal(call *call, failure *Error) (isRepeatable
 		return isLate // A restore has outdated the mark.
 	case call.hasGeneratedKey && (isLate || failure.Reason == api.ReasonKeyTime):
 		s.refusedAt.Store(new(time.Now()))
-		call.idempotencyKey = s.generateKey()
+		s.assignKey(call)
 		return true
 	}
 	// The caller may have sent its key before, so only a newer mark is worth one more attempt.

@@ -108,7 +108,8 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	if !t.isReadOnly {
-		call.changesState, call.isCheapToResend, call.hasGeneratedKey, call.idempotencyKey = true, true, true, t.client.keys.generateKey()
+		call.changesState, call.isCheapToResend = true, true
+		t.client.keys.assignKey(&call.call)
 	}
 	failure := t.client.sendTrackedAttempt(ctx, t.node, &call.call)
 	switch {

@@ -22,8 +22,10 @@ an unknown key at or below it. Safety compares key times only with each other, s
 
 A forwarding node treated a late retry at a commit as "not committed, repeat it", which is right only for its own mark. It now passes the refusal of a timed key on.
 
+The shell first chose its own keys, without a time, because it needs the key to follow its job and could not know whether a refusal answered a first attempt. The client now
+generates them and reports each one through `Request.HandleGeneratedKey`, so the fallback exists once.
+
 ## Limits
 
 - If a leader and a client are both hours ahead, they raise the watermark above the present at the next eviction or restore. Timed keys are then refused until that time; other keys work.
-- The shell chooses a key before it calls the client, to follow its job, and has no fallback. It keeps keys without a time, with marks.
 - A backup with timed keys has a trailer that 0.5.0 calls damaged.

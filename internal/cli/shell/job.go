@@ -2,12 +2,12 @@ package shell
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/api"
@@ -40,10 +40,12 @@ func (s *Shell) runRequest(ctx context.Context, request client.Request) (client.
 		return s.database.Run(ctx, request)
 	}
 	request.Batched = slices.ContainsFunc(request.Statements, func(statement client.Statement) bool { return s.isBatched(statement.SQL) })
-	request.IdempotencyKey = rand.Text()
-	jobID := api.GetJobID(request.IdempotencyKey)
+	var generatedKey atomic.Value
+	generatedKey.Store("")
+	request.HandleGeneratedKey = func(idempotencyKey string) { generatedKey.Store(idempotencyKey) }
+	getJobID := func() string { return api.GetJobID(generatedKey.Load().(string)) }
 	if s.options.ShowsProgress {
-		stop, printRow := s.startProgressBar(ctx, jobID), request.HandleRow
+		stop, printRow := s.startProgressBar(ctx, getJobID), request.HandleRow
 		defer stop()
 		request.HandleRow = func(statementIndex int, columns []string, row []any) error {
 			stop()
@@ -57,13 +59,13 @@ func (s *Shell) runRequest(ctx context.Context, request client.Request) (client.
 			return response, err
 		}
 		if ctx.Err() != nil {
-			return response, s.cancelJob(ctx, jobID)
+			return response, s.cancelJob(ctx, getJobID())
 		}
 		// A batched statement can outlast several leaders and the client's retry timeout.
-		if _, isRunning := s.findJob(ctx, jobID); !isRunning {
+		if _, isRunning := s.findJob(ctx, getJobID()); !isRunning {
 			return response, err
 		}
-		request.RetrySinceIndex = failure.RetrySinceIndex
+		request.IdempotencyKey, request.RetrySinceIndex = failure.IdempotencyKey, failure.RetrySinceIndex
 	}
 }
 
@@ -86,16 +88,16 @@ func (s *Shell) findJob(ctx context.Context, jobID string) (api.Job, bool) {
 }
 
 // startProgressBar redraws one line of the terminal while the job exists. stop erases the line.
-func (s *Shell) startProgressBar(ctx context.Context, jobID string) (stop func()) {
+func (s *Shell) startProgressBar(ctx context.Context, getJobID func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var drawing sync.WaitGroup
 	drawing.Go(func() {
 		ending := ""
 		for timeutil.Sleep(ctx, progressInterval) {
-			if job, found := s.findJob(ctx, jobID); found {
+			if job, found := s.findJob(ctx, getJobID()); found {
 				bar := strings.Repeat("#", max(min(int(job.Progress*progressBarWidth), progressBarWidth), 0))
 				fmt.Fprintf(s.options.Messages, "%s%s [%-*s] %2.0f%% %s, %s left",
-					eraseLine, jobID, progressBarWidth, bar, 100*job.Progress, escapeControlCharacters(job.Phase, ""), job.FormatTimeLeft())
+					eraseLine, job.ID, progressBarWidth, bar, 100*job.Progress, escapeControlCharacters(job.Phase, ""), job.FormatTimeLeft())
 				ending = eraseLine
 			}
 		}

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -24,7 +25,12 @@ func (e *endlessJob) Run(ctx context.Context, request client.Request) (client.Re
 	if !request.Batched {
 		return client.Response{Results: make([]client.Result, len(request.Statements))}, nil
 	}
-	e.id.Store(new(api.GetJobID(request.IdempotencyKey)))
+	if request.IdempotencyKey != "" {
+		return client.Response{}, fmt.Errorf("key = %q, expected the client to generate a timed one", request.IdempotencyKey)
+	}
+	request.HandleGeneratedKey("refused")
+	request.HandleGeneratedKey("accepted")
+	e.id.Store(new(api.GetJobID("accepted")))
 	<-ctx.Done()
 	return client.Response{}, &client.Error{Class: client.ClassOutcomeUnknown}
 }
