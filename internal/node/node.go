@@ -126,7 +126,7 @@ func (n *Node) connectComponents(peerListener net.Listener) error {
 	log := replicator.NewReadAheadLog(&spaceCheckingLog{Log: holdingLog{n.identity, n.fences.watcher}, makeRoom: n.disks.makeRoomForLog})
 	core, err := replica.New(replica.Config{Config: raft.Config{
 		Self: n.self, Join: n.config.Join, BootstrapExpect: n.config.BootstrapExpect, IsBootstrapVetoed: n.bootstrapVeto != "",
-		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries,
+		Restored: n.identity.Restored, Log: log, PrefetchEntries: log.PrefetchEntries, Counters: n.identity,
 		Random: rand.New(rand.NewChaCha8(seed)), Now: time.Now(), MaxClusterVersion: changeset.LatestFormat,
 		ElectionTimeout: n.config.ElectionTimeout, HeartbeatInterval: n.config.ElectionTimeout / 10,
 	}, ReadClock: timeutil.ReadMonotonicClock, Escrow: escrow.Config{Witness: n.identity, ShutdownRecord: n.identity.PendingShutdownRecord()}})

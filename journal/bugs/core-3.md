@@ -11,5 +11,5 @@ Status: open for a restored voter that no elector has heard since the snapshot
 - **Test:** `TestRestoredVoterAnswersNothingAndStops` and `TestOnlyAReportedRestoreChangesTheBootID` use a file with the device's layout. No real device or snapshot was available. `TestCommitSurvivesAMemorySnapshotAndALeaderFailure`, without a counter, is an expected failure.
 - **Cost:** one memory read for each input. With the device, a suspend to a file and its resume also count as a reboot, because the hypervisor reports both alike.
 
-**In 0.6.0:** members exchange counters, which expose the usual case. See [old-images](../decisions/old-images.md). The expected failure now covers a
-process that was stopped at the snapshot.
+**In 0.6.0:** members exchange counters, which expose the usual case. See [old-images](../decisions/old-images.md). The expected failure covers the case of the proof,
+in which no elector has received one since the snapshot.

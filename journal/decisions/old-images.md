@@ -41,11 +41,21 @@ Each process keeps a counter for each other member, and sends it in the health m
 their replies and acknowledgements. An echo above the counter erases the lineage before the message counts.
 
 A counter that follows time, as first proposed, catches up with the echo if the restored node runs alone for as long as it lost. So does one counter for all peers, through
-a peer that was cut off. A counter for each pair that advances only on its own echo never does. Its random ID makes a restart harmless, and also leaves a
-restore undetected if the process restarts before it hears from a peer. Storing the counters in the token would close that, at 40 more writes a second.
+a peer that was cut off. A counter for each pair that advances only on its own echo never does. Its random ID makes a lost counter harmless.
+
+The first version kept the counters in the process, so a restart of the restored node, or of its only elector, hid the restore. Both directions now go to a file in tmpfs, at
+most once for each health message.
+
+| Location | Verdict |
+|---|---|
+| In the token | The shutdown record truncates that file, and the log's writer holds its mutex |
+| In the host mark | A process can get another mark number at its next start, and would then read outdated values and erase itself |
+| A file beside the token (chosen) | The token's lock covers it. If a write fails, the counter does not advance, so a full tmpfs detects less and blames nobody |
+
+What remains is the case of [core-3](../bugs/core-3.md)'s proof: no elector knows anything from after the snapshot.
 
 The simulator restores a memory by copying the `Core`. No real snapshot of a virtual machine was tested.
 
 ## Tests
 
-`TestOldImages` with four mutations; `test/archive/long_outage_test.go` on real processes.
+`TestOldImages` with six mutations; `test/archive/long_outage_test.go` on real processes.

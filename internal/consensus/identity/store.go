@@ -71,6 +71,7 @@ type Store struct {
 	positionFile          *tokenFile            // nil unless the node is standalone.
 	highestEntry          raft.Position         // The last entry before the deepest truncation, or zero.
 	pendingShutdownRecord *storedShutdownRecord // nil unless ContinuityResult is ContinuityEscrowed.
+	counters              counterFile
 
 	mutex    sync.Mutex // Guards the fields below.
 	token    *tokenFile // nil unless HasToken.
@@ -197,5 +198,5 @@ func (s *Store) Close() error {
 	if s.positionFile != nil {
 		err = errors.Join(err, s.positionFile.file.Close())
 	}
-	return errors.Join(err, s.lock.Close())
+	return errors.Join(err, s.counters.close(), s.lock.Close())
 }

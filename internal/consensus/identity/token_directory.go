@@ -103,7 +103,7 @@ func (d tokenDirectory) evictOldTokens() (startNumber uint64, _ error) {
 		path := filepath.Join(d.path, token.name)
 		file, err := lockFile(d.fileSystem, path)
 		if err == nil {
-			err = errors.Join(d.fileSystem.Remove(path), file.Close())
+			err = errors.Join(d.removeToken(path), file.Close())
 		}
 		if err != nil && !errors.Is(err, filesystem.ErrLocked) && !errors.Is(err, fs.ErrNotExist) {
 			return 0, err

@@ -28,6 +28,8 @@ type Config struct {
 	IsBootstrapVetoed bool
 	Restored          Restored
 	Log               LogReader
+	// Counters may be nil. Every process then starts new counters.
+	Counters CounterStore
 	// PrefetchEntries, if set, starts a read of Log in the background and reports whether the same
 	// call of ReadEntries would now return without waiting. The leader skips a peer until it does.
 	PrefetchEntries func(first, last Index, maxBytes int) (isReady bool)

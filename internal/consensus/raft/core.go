@@ -112,6 +112,7 @@ func NewCore(config Config) (*Core, error) {
 		config: config, self: config.Self, incarnation: config.Self.Incarnation(), now: time.Hour, wallTime: config.Now,
 		hardState: config.Restored.HardState, log: log, isDatabaseUsable: true, round: Round(config.Random.Uint32()),
 		reads: newReadState(&config), absences: absenceState{startedAt: map[membership.Incarnation]time.Duration{}},
+		safeguards: safeguards{counters: loadCounterTable(config.Counters)},
 	}, nil
 }
 

@@ -12,6 +12,7 @@ import (
 // keeps a counter for each other member and sends it with its health messages. The member echoes the highest value that it
 // has received, also in every message that could make the process count. A counter advances only when its echo arrives, so a
 // restored process never reaches the values that it had sent after the snapshot, however long it runs first.
+// The counters outlive the process in the host's memory, so a restart of either side hides nothing.
 
 // PairCounter is a counter of one process for one member, or its echo. The zero value is absent.
 type PairCounter struct {
@@ -19,9 +20,33 @@ type PairCounter struct {
 	ID, Value uint64
 }
 
-type counterPair struct {
-	process       *membership.Process
-	own, received PairCounter
+// CounterPair is what a process has sent to one member, and received from it.
+type CounterPair struct {
+	Member        membership.Incarnation
+	Own, Received PairCounter
+}
+
+// CounterStore keeps the counters of an incarnation until its host reboots. Its methods must not wait for a disk.
+type CounterStore interface {
+	// LoadCounters returns the argument of the last successful StoreCounters, or nil.
+	LoadCounters() []CounterPair
+	// StoreCounters must not retain pairs.
+	StoreCounters(pairs []CounterPair) error
+}
+
+type counterTable struct {
+	// Invariant: no value above pairs[i].Own has been sent under its ID, and Config.Counters has no lower one.
+	pairs []CounterPair
+	// addresses has the peer address of each pair's member, or "" until it has sent this process a message.
+	addresses []string
+}
+
+func loadCounterTable(store CounterStore) (table counterTable) {
+	if store != nil && !mutation.IsEnabled(mutation.ForgetCountersAtStart) {
+		table.pairs = store.LoadCounters()
+		table.addresses = make([]string, len(table.pairs))
+	}
+	return table
 }
 
 // carriesEcho reports whether messages of kind k have Message.Echo. A heartbeat has its own check, Message.Acknowledged.
@@ -34,11 +59,12 @@ func (c *Core) attachCounters(address string, message *Message) {
 	if !message.Kind.carriesEcho() {
 		return
 	}
-	for offset := range c.safeguards.counters {
-		if pair := &c.safeguards.counters[offset]; pair.process.Addresses.Peer == address {
-			message.Echo = pair.received
+	table := &c.safeguards.counters
+	for offset, pair := range table.pairs {
+		if table.addresses[offset] == address {
+			message.Echo = pair.Received
 			if message.Kind.IsHealth() {
-				message.Counter = pair.own
+				message.Counter = pair.Own
 			}
 		}
 	}
@@ -50,36 +76,46 @@ func (c *Core) reviewCounters(message *Message) bool {
 	if pair == nil {
 		return true
 	}
-	if counter := message.Counter; counter.ID != 0 && (counter.ID != pair.received.ID || counter.Value > pair.received.Value) {
-		pair.process, pair.received = message.From, counter
-	}
-	isOwn := message.Echo.ID == pair.own.ID || mutation.IsEnabled(mutation.CompareAnyEcho)
-	if isOwn && message.Echo.Value > pair.own.Value && !mutation.IsEnabled(mutation.IgnoreEchoes) {
+	isOwn := message.Echo.ID == pair.Own.ID || mutation.IsEnabled(mutation.CompareAnyEcho)
+	if isOwn && message.Echo.Value > pair.Own.Value && !mutation.IsEnabled(mutation.IgnoreEchoes) {
 		c.stopWithError(fmt.Errorf("%w with the memory of its host: node %s has received the counter value %d from this process, which is at %d",
-			ErrRolledBack, message.From.NodeID, message.Echo.Value, pair.own.Value))
+			ErrRolledBack, message.From.NodeID, message.Echo.Value, pair.Own.Value))
 		return false
 	}
-	if message.Echo == pair.own {
-		pair.own.Value++
+	previous := *pair
+	if counter := message.Counter; counter.ID != 0 && (counter.ID != pair.Received.ID || counter.Value > pair.Received.Value) {
+		pair.Received = counter
+	}
+	if message.Echo == pair.Own {
+		pair.Own.Value++
+	}
+	if *pair != previous && c.config.Counters != nil && c.config.Counters.StoreCounters(c.safeguards.counters.pairs) != nil {
+		pair.Own = previous.Own // The next process would take the echo of an unstored value for a restore.
 	}
 	return true
 }
 
 // findCounterPair starts a pair at the first health message of a member. It returns nil if message concerns none.
-func (c *Core) findCounterPair(message *Message) *counterPair {
+func (c *Core) findCounterPair(message *Message) *CounterPair {
 	if !message.Kind.carriesEcho() {
 		return nil
 	}
-	sender, pairs, view := message.From.Incarnation(), &c.safeguards.counters, c.log.latestView()
-	for offset := range *pairs {
-		if (*pairs)[offset].process.Incarnation() == sender {
-			return &(*pairs)[offset]
+	sender, table, view := message.From.Incarnation(), &c.safeguards.counters, c.log.latestView()
+	for offset := range table.pairs {
+		if table.pairs[offset].Member == sender {
+			table.addresses[offset] = message.From.Addresses.Peer
+			return &table.pairs[offset]
 		}
 	}
 	if message.Kind != MessageHealth || !view.HasIncarnation(sender) {
 		return nil
 	}
-	*pairs = slices.DeleteFunc(*pairs, func(pair counterPair) bool { return !view.HasIncarnation(pair.process.Incarnation()) })
-	*pairs = append(*pairs, counterPair{process: message.From, own: PairCounter{ID: uint64(c.config.Random.Uint32()) + 1}})
-	return &(*pairs)[len(*pairs)-1]
+	for offset, pair := range slices.Backward(table.pairs) {
+		if !view.HasIncarnation(pair.Member) {
+			table.pairs, table.addresses = slices.Delete(table.pairs, offset, offset+1), slices.Delete(table.addresses, offset, offset+1)
+		}
+	}
+	table.pairs = append(table.pairs, CounterPair{Member: sender, Own: PairCounter{ID: uint64(c.config.Random.Uint32()) + 1}})
+	table.addresses = append(table.addresses, message.From.Addresses.Peer)
+	return &table.pairs[len(table.pairs)-1]
 }

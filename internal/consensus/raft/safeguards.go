@@ -6,5 +6,5 @@ type safeguards struct {
 	history historyState
 	damage  logDamage
 	// counters has at most one element for each row of the view.
-	counters []counterPair
+	counters counterTable
 }

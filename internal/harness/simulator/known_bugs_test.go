@@ -20,7 +20,7 @@ func expectKnownBug(t *testing.T, expected ViolationKind, scripted scenario) {
 	require.KnownBug(t, scripted.name, err)
 }
 
-// The process was stopped at the snapshot, so it has no counters that a peer could echo.
+// No elector has received a counter from c since the snapshot. To b and c, this equals a pause of c.
 func TestCommitSurvivesAMemorySnapshotAndALeaderFailure(t *testing.T) {
 	expectKnownBug(t, ViolationLostCommit, scenario{"core-3", 3, func(s *script, a, b, c *host) {
 		image, memory, before := c.takeImage(), c.tmpfs.Clone(), c.process

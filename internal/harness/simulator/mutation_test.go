@@ -136,7 +136,8 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ColdStartFromOldLogs, "cold start from old logs", violationExpectation},
 		{mutation.ConfirmAgeWhileBehind, "old logs beside a learner without entries", violationExpectation},
 		{mutation.IgnoreEchoes, "restored memory beside a failed leader", ViolationLostCommit},
-		{mutation.CompareAnyEcho, "restart between health messages", ViolationInternalError},
+		{mutation.ForgetCountersAtStart, "restored memory and a restart of the process", ViolationLostCommit},
+		{mutation.CompareAnyEcho, "restart without the counter file", ViolationInternalError},
 		{mutation.SkipLogAdoption, "newest log on a rolled-back disk", violationExpectation},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {

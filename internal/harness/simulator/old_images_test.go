@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"reflect"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 	"unsafe"
@@ -65,12 +67,34 @@ var oldImageScenarios = []scenario{
 		a.process.replica.SetLogAge(raft.LogAgeConfirmed)
 		s.waitForLeader()
 	}},
-	{"restored memory beside a failed leader", 3, runRestoreOfMemory},
+	{"restored memory beside a failed leader", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c) }},
+	{"restored memory and a restart of the process", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c, c) }},
+	{"restored memory and a restart of the only elector", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c, b) }},
 	{"restart between health messages", 3, func(s *script, _, _, c *host) {
+		for range 3 {
+			s.exchangeHealthMessages()
+			c.killProcess()
+			c.startProcess()
+		}
 		s.exchangeHealthMessages()
+	}},
+	{"restart without the counter file", 3, func(s *script, _, _, c *host) {
+		s.exchangeHealthMessages()
+		c.killProcess()
+		for _, path := range c.tmpfs.ListPaths() {
+			s.expectTrue(!strings.HasSuffix(path, ".counters") || c.tmpfs.Remove(path) == nil, "the removal of the counter file")
+		}
+		c.startProcess()
+		s.exchangeHealthMessages()
+	}},
+	{"restart after the counters could not be stored", 3, func(s *script, _, _, c *host) {
+		s.exchangeHealthMessages()
+		c.tmpfs.FailFrom(1, syscall.ENOSPC)
+		s.runFor(time.Second)
 		c.killProcess()
 		c.startProcess()
 		s.exchangeHealthMessages()
+		s.expectTrue(c.process.store.Continuity == identity.ContinuityContinued, "the incarnation to continue")
 	}},
 }
 
@@ -151,8 +175,9 @@ func (s *script) exchangeHealthMessages() {
 	s.runFor(time.Second)
 }
 
-// runRestoreOfMemory rolls c back to before a write that only a and c have. c then runs alone for longer than it lost.
-func runRestoreOfMemory(s *script, a, b, c *host) {
+// runRestoreOfMemory rolls c back to before a write that only a and c have. c then runs alone for longer than it lost,
+// and the processes of restarted start again.
+func runRestoreOfMemory(s *script, a, b, c *host, restarted ...*host) {
 	s.exchangeHealthMessages()
 	before := c.process
 	before.writeCheckpoint()
@@ -169,6 +194,10 @@ func runRestoreOfMemory(s *script, a, b, c *host) {
 	*c.process.replica.Core = *copyState(memory, map[any]any{before.store: c.process.store})
 	c.process.replica.Placement.SetConditions(placement.Conditions{})
 	s.runFor(3 * time.Second)
+	for _, member := range restarted {
+		member.killProcess()
+		member.startProcess()
+	}
 	s.connectOnly(b, c)
 	s.expectNoService(b, c)
 	s.expectTrue(c.process.store.Continuity == identity.ContinuityErased, "the echo to reveal the rollback")

@@ -94,6 +94,7 @@ func (h *host) openProcess() (*process, error) {
 	config.Self = &membership.Process{
 		NodeID: h.nodeID, Lineage: store.ProcessLineage(), Addresses: membership.Addresses{Peer: h.address, Zone: h.zone},
 	}
+	config.Counters = store
 	config.Restored, config.Log, config.Random, config.Now = store.Restored, store, h.cluster.random, epoch.Add(h.cluster.now)
 	config.Escrow = escrow.Config{Witness: store, ShutdownRecord: store.PendingShutdownRecord()}
 	config.PrefetchEntries = func(raft.Index, raft.Index, int) bool { return h.cluster.random.IntN(2) == 0 }

@@ -22,10 +22,11 @@ const (
 	ConfirmAgeWhileBehind Mutation = "confirm-age-while-behind"
 )
 
-// Mutations of the rules against a restored memory. The second blames a process that has only restarted.
+// Mutations of the rules against a restored memory. The last one blames a process that has only restarted.
 const (
-	IgnoreEchoes   Mutation = "ignore-echoes"
-	CompareAnyEcho Mutation = "compare-any-echo"
+	IgnoreEchoes          Mutation = "ignore-echoes"
+	ForgetCountersAtStart Mutation = "forget-counters-at-start"
+	CompareAnyEcho        Mutation = "compare-any-echo"
 )
 
 // Mutations of the rules for the host mark. The last one erases a disk that has lost nothing.
