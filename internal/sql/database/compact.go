@@ -77,7 +77,12 @@ func collectUnusedPages(file *fileformat.File, version *pagestore.Version) (unus
 	if unused, err = file.CollectFreePages(0); err != nil {
 		return nil, false, err
 	}
-	return unused, len(roots) > 0, file.AddTreesTo(unused, roots)
+	file, pages := OpenDiscardedPages(file)
+	err = file.AddTreesTo(unused, roots)
+	for _, number := range pages.LostNumbers {
+		unused.Set(uint(number))
+	}
+	return unused, len(roots) > 0, err
 }
 
 func (p *compactPages) collectSchemaPages() (canRenumber bool, err error) {
