@@ -80,6 +80,8 @@ type reclaimer struct {
 	roots, remaining           []fileformat.Reference
 	numbers                    []uint32
 	freedCount, estimatedCount int
+	// hasLostPage says that numbers includes one. hasSoughtOrphans says that freeOrphans has run since the last walkTrees.
+	hasLostPage, hasSoughtOrphans, isDone bool
 }
 
 func freeDetachedTrees(j *job) error {
@@ -91,7 +93,10 @@ func freeDetachedTrees(j *job) error {
 			err = r.walkTrees()
 		}
 		r.releaseVersion()
-		if err != nil || len(r.roots) == 0 {
+		if err == nil && len(r.roots) == 0 && !r.isDone {
+			r.numbers, r.hasLostPage, r.hasSoughtOrphans, err = nil, false, true, r.freeOrphans()
+		}
+		if err != nil || r.isDone {
 			return err
 		}
 		r.reportProgress(phaseFreeing, r.freedCount, r.estimatedCount)
@@ -123,8 +128,13 @@ func (r *reclaimer) freePages(head *writer.Head) error {
 			return err
 		}
 	}
-	r.version, r.epoch.isReclaiming = head.AcquireVersion(), len(r.roots) > 0
-	return head.SetJobRecords(head.JobRecords().WithDetachedTrees(r.roots))
+	records := head.JobRecords().WithDetachedTrees(r.roots)
+	if r.hasLostPage {
+		records = records.WithValue(orphansKey, []byte{cleanupFormatVersion})
+	}
+	r.isDone = len(r.roots) == 0 && (r.hasSoughtOrphans || !hasOrphans(records))
+	r.version, r.epoch.isReclaiming = head.AcquireVersion(), !r.isDone
+	return head.SetJobRecords(records)
 }
 
 func (r *reclaimer) walkTrees() error {
@@ -136,10 +146,15 @@ func (r *reclaimer) walkTrees() error {
 		r.estimatedCount = r.freedCount + r.freedCount/8 + estimateLeafCount(file, r.roots)
 	}
 	isVisited := map[uint32]bool{}
+	file, pages := database.OpenDiscardedPages(file)
 	r.remaining, err = file.WalkTrees(slices.Clone(r.roots), r.pacer.getStepPageCount(), func(number uint32) (wasVisited bool) {
 		wasVisited, isVisited[number] = isVisited[number], true
 		return wasVisited
 	})
+	for _, number := range pages.LostNumbers {
+		isVisited[number] = true
+	}
+	r.hasLostPage, r.hasSoughtOrphans = len(pages.LostNumbers) > 0, false
 	r.numbers = slices.Sorted(maps.Keys(isVisited))
 	r.remaining = slices.DeleteFunc(r.remaining, func(root fileformat.Reference) bool { return isVisited[root.Number] })
 	return err

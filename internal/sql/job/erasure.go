@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/writer"
 )
@@ -102,6 +103,7 @@ func (j *job) listUnerasedPages() (numbers []uint32, err error) {
 	if err != nil {
 		return nil, err
 	}
+	file, pages := database.OpenDiscardedPages(file)
 	for number := range free.EachSet() {
 		if err := cmp.Or(j.sleep(0), file.ReadPage(uint32(number), page[:])); err != nil {
 			return nil, err
@@ -110,5 +112,5 @@ func (j *job) listUnerasedPages() (numbers []uint32, err error) {
 			numbers = append(numbers, uint32(number))
 		}
 	}
-	return numbers, nil
+	return append(numbers, pages.LostNumbers...), nil
 }

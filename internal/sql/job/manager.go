@@ -77,7 +77,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 	e := &epoch{Epoch: started}
 	m.resumeErasure(e)
 	m.resumeBatchedJobs(e)
-	if roots, _ := e.JobRecords.GetDetachedTrees(); len(roots) > 0 {
+	if roots, _ := e.JobRecords.GetDetachedTrees(); len(roots) > 0 || hasOrphans(e.JobRecords) {
 		e.isReclaiming = true
 		m.resumeCleanup(e, reclaimingKey, freeDetachedTrees)
 	}
