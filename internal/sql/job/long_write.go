@@ -144,7 +144,7 @@ func (a *writeAttempt) startWatching(head *writer.Head) {
 	a.schemaVersion, a.captures = head.SchemaVersion(), map[*rowchange.Capture]*rowchange.Capture{}
 	a.moves.Tables, a.recordsValueKeys = head.ListTrackedTables(), a.manager.database.RowLocks.TracksValues()
 	for _, capture := range head.RowCaptures() {
-		a.captures[capture] = &rowchange.Capture{Table: capture.Table}
+		a.captures[capture] = capture.NewEmpty()
 	}
 }
 

@@ -65,3 +65,6 @@ func (c *Capture) appendKey(change *Change, side Side) {
 		c.Keys, c.IsIncomplete = query.AppendValue(c.Keys, value), c.IsIncomplete || value.Kind() == query.KindNull
 	}
 }
+
+// NewEmpty returns a Capture with the configuration of c and without keys.
+func (c *Capture) NewEmpty() *Capture { return &Capture{Table: c.Table} }
