@@ -1,9 +1,16 @@
 package rowlock
 
-import "github.com/bits-and-blooms/bitset"
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+)
 
 // filterBitCount gives a filter of 16 MiB, with 2% of false matches at 10 million keys.
 const filterBitCount = 1 << 27
+
+// maxCompactKeyCount is the number of keys that ChangeSet.Compact leaves exact.
+const maxCompactKeyCount = 20000
 
 // Request names a lock and the mode in which it is needed.
 type Request struct {
@@ -39,15 +46,40 @@ func (c *ChangeSet) AddOther(request Request) {
 	if len(c.Others) < MaxOwnerLockCount || request.Mode == ModeCommutative {
 		c.Others = append(c.Others, request)
 	} else {
-		c.addToFilter(request.Key)
+		c.addOtherToFilter(request)
 	}
+}
+
+// Compact bounds the time of Table.AdmitChanges by the number of held locks, if the set has many keys. The locks of all
+// keys then report a recent change.
+func (c *ChangeSet) Compact() {
+	if len(c.Keys)+len(c.Others) <= maxCompactKeyCount {
+		return
+	}
+	for _, key := range c.Keys {
+		c.addToFilter(key)
+	}
+	c.Keys, c.Others = nil, slices.DeleteFunc(c.Others, func(request Request) bool {
+		if request.Mode != ModeCommutative {
+			c.addOtherToFilter(request)
+		}
+		return request.Mode != ModeCommutative
+	})
+}
+
+// addOtherToFilter keeps the uses of a key apart from its changes, because only the latter conflict with ModeShared.
+func (c *ChangeSet) addOtherToFilter(request Request) {
+	if request.Mode == ModeShared {
+		request.Key ^= useMask
+	}
+	c.addToFilter(request.Key)
 }
 
 // IsApproximate reports whether some keys are in neither Keys nor Others.
 func (c *ChangeSet) IsApproximate() bool { return c.filter != nil }
 
 // IsEmpty reports whether no key has been added.
-func (c *ChangeSet) IsEmpty() bool { return len(c.Keys) == 0 && len(c.Others) == 0 }
+func (c *ChangeSet) IsEmpty() bool { return len(c.Keys) == 0 && len(c.Others) == 0 && c.filter == nil }
 
 func (c *ChangeSet) addToFilter(key Key) {
 	if c.filter == nil {

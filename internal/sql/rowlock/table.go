@@ -188,9 +188,14 @@ func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence 
 		return held == nil && isPaused || held != nil && held.excludesWrite(owner, mode)
 	}
 	if changes.filter != nil {
+		if isPaused && len(changes.Keys) == 0 { // The wait for any key lasts until the end of the pause.
+			changes.Keys = append(changes.Keys, 0)
+		}
 		for key, held := range t.locks {
 			if held.excludesWrite(owner, ModeCommutative) && changes.matchesFilter(key) {
 				changes.Keys = append(changes.Keys, key)
+			} else if held.excludesWrite(owner, ModeShared) && changes.matchesFilter(key^useMask) {
+				changes.Others = append(changes.Others, Request{key, ModeShared})
 			}
 		}
 	}

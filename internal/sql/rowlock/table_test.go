@@ -302,3 +302,23 @@ func TestCommutativeLockIsOutdatedOnlyByAChangedDefinition(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactChangeSetConflictsWithTheSameLocks(t *testing.T) {
+	const changedKey, usedKey Key = 0x1d8e4e27c47d124f, 0x2545f4914f6cdd1d
+	for _, test := range []struct {
+		held             Request
+		expectsAdmission bool
+	}{{Request{changedKey, ModeShared}, false}, {Request{usedKey, ModeShared}, true}, {Request{usedKey, ModeExclusive}, false}, {Request{0x3c6ef372fe94f82b, ModeExclusive}, true}} {
+		table, changes := NewTable(DefaultTimeout, memory.Requests), ChangeSet{Keys: []Key{changedKey}, Others: []Request{{usedKey, ModeShared}}}
+		for index := range Key(maxCompactKeyCount) {
+			changes.AddKey(index * 0x9e3779b97f4a7c15)
+		}
+		changes.Compact()
+		if _, isGranted, err := table.TryAcquire(new(Owner), []Request{test.held}); !isGranted || len(changes.Keys) > 0 {
+			t.Fatalf("isGranted = %t, error = %v, %d exact keys", isGranted, err, len(changes.Keys))
+		}
+		if actual := table.AdmitChanges(new(Owner), &changes, 1); actual != test.expectsAdmission {
+			t.Errorf("with the lock %+v, admitted = %t, expected %t", test.held, actual, test.expectsAdmission)
+		}
+	}
+}
