@@ -73,6 +73,8 @@ type Session struct {
 	isReadOnly bool
 	// transaction is nil unless the session is open.
 	transaction service.Transaction
+	// endCallbacks holds the arguments of OnTransactionEnd.
+	endCallbacks []func()
 
 	savepoints savepoints
 	key        idempotencyKey
@@ -177,6 +179,16 @@ func (s *Session) Release() {
 		s.transaction = nil
 	}
 	s.savepoints.sentCount = 0
+	callbacks := s.endCallbacks
+	s.endCallbacks = nil
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// OnTransactionEnd calls callback once, after the service.Transaction has committed or rolled back.
+func (s *Session) OnTransactionEnd(callback func()) {
+	s.endCallbacks = append(s.endCallbacks, callback)
 }
 
 // End discards whatever has not been committed, and returns to StatusIdle.
