@@ -175,7 +175,7 @@ func (e *executor) runStatements(unit *writeUnit) error {
 	}
 	e.session.Substitute, e.observer.violatedLock = e.running.options.Substitute, nil
 	if err := e.runSelectedStatements(unit, e.startReadValidation(unit.command)); err != nil {
-		return err
+		return e.deferDamagedSchemaChange(err)
 	}
 	if failure := e.checkTableLocks(); failure != nil {
 		return failure
@@ -184,6 +184,16 @@ func (e *executor) runStatements(unit *writeUnit) error {
 		return session.ErrNeedsIsolation
 	}
 	return nil
+}
+
+// deferDamagedSchemaChange returns err, or ErrNeedsJob if the running write has changed the schema and failed on a damaged
+// page. A job drops a table without reading it.
+func (e *executor) deferDamagedSchemaChange(err error) error {
+	if failure, found := errors.AsType[*query.Error](err); found && failure.SQLiteCode == sqlite.CodeCorrupt &&
+		e.session.TransactionTraits()&session.TraitChangesSchema != 0 && !e.running.write.isStep && e.running.canBecomeJob() {
+		return ErrNeedsJob
+	}
+	return err
 }
 
 // statementRunner runs the statements of commands on one session.
