@@ -32,8 +32,10 @@ type epoch struct {
 	Entries         entryHistory
 	Claims          []history.Claim
 	FinalInvoiceIDs []string
+	// Lists has an element for each of listWorkloads.
+	Lists [listWorkloadCount]listHistory
 
-	mutex    sync.Mutex // Guards Registers, Transactions, Entries and Claims until calls is done.
+	mutex    sync.Mutex // Guards Registers, Transactions, Entries, Claims and Lists until calls is done.
 	calls    sync.WaitGroup
 	sealTime time.Time
 }
@@ -98,7 +100,11 @@ func (t *trial) checkEpoch(ctx context.Context, sealed *epoch) error {
 	if err := errors.Join(t.readFinalEntries(ctx, sealed), t.readFinalInvoices(ctx, sealed)); err != nil {
 		return err
 	}
-	if violation := errors.Join(history.CheckRegisters(sealed.Registers), t.checkEntries(&sealed.Entries), t.checkIntegrity(ctx),
+	isolationViolation, err := t.checkListWorkloads(ctx, sealed)
+	if err != nil {
+		return err
+	}
+	if violation := errors.Join(isolationViolation, history.CheckRegisters(sealed.Registers), t.checkEntries(&sealed.Entries), t.checkIntegrity(ctx),
 		history.CheckTransactions(sealed.Transactions, sealed.FinalLists), history.CheckClaims(sealed.Claims, sealed.FinalInvoiceIDs)); violation != nil {
 		evidence, err := json.MarshalIndent(sealed, "", " ")
 		return errors.Join(violation, err, os.WriteFile(filepath.Join(t.cluster.Directory(), "history.json"), evidence, 0o600))
@@ -112,9 +118,14 @@ func (t *trial) checkEpoch(ctx context.Context, sealed *epoch) error {
 
 // runUntilAcknowledged repeats statements, which must be idempotent.
 func (t *trial) runUntilAcknowledged(ctx context.Context, statements []client.Statement) (values []string, err error) {
+	return t.runInDatabase(ctx, "", statements)
+}
+
+// runInDatabase is runUntilAcknowledged for any database.
+func (t *trial) runInDatabase(ctx context.Context, database string, statements []client.Statement) (values []string, err error) {
 	err = localcluster.WaitUntil(ctx, nil, func() error {
 		return t.callAnyNode(ctx, func(ctx context.Context, nodeClient *client.Client) (err error) {
-			values, err = runHTTPTransaction(ctx, nodeClient, "", statements)
+			values, err = runHTTPRequest(ctx, nodeClient, client.Request{Database: database, Statements: statements})
 			return err
 		})
 	})

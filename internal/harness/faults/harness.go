@@ -98,6 +98,11 @@ func Run(ctx context.Context, options Options) (map[string]int, error) {
 			err = fmt.Errorf("no call through %s was acknowledged, so the run proves nothing about it", route)
 		}
 	}
+	for _, workload := range listWorkloads {
+		if err == nil && totals.values[workload.getCounterName()] == 0 {
+			err = fmt.Errorf("no transaction of the workload %s was acknowledged, so the run proves nothing about it", workload.name)
+		}
+	}
 	if err == nil && totals.values[followerReadCounter] == 0 {
 		err = errors.New("no follower executed a read, so the run proves nothing about such reads")
 	}

@@ -48,18 +48,26 @@ func (w *worker) accessRegister(ctx context.Context) (err error) {
 	return err
 }
 
-// accessLists runs a transaction over up to four lists. One in 20 ends in a constraint violation.
-func (w *worker) accessLists(ctx context.Context) (err error) {
+func (w *worker) accessLists(ctx context.Context) error {
 	current := w.epochs.beginCall(ctx)
 	defer current.calls.Done()
-	transaction := history.Transaction{Steps: make([]history.Step, 1+w.random.IntN(4))}
+	transaction, err := w.sendListTransaction(ctx, chooseElement(w.random, protocols[:]), current.FirstKey, keysPerEpoch)
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.Transactions = append(current.Transactions, transaction)
+	return err
+}
+
+// sendListTransaction runs a serializable transaction over up to four lists. One in 20 ends in a constraint violation.
+func (w *worker) sendListTransaction(ctx context.Context, route protocol, firstKey, keyCount int64) (transaction history.Transaction, err error) {
+	transaction = history.Transaction{Steps: make([]history.Step, 1+w.random.IntN(4))}
 	for index := range transaction.Steps {
-		transaction.Steps[index].Key = current.FirstKey + w.random.Int64N(keysPerEpoch)
+		transaction.Steps[index].Key = firstKey + w.random.Int64N(keyCount)
 		if w.random.IntN(5) < 2 {
 			transaction.Steps[index].Appended = w.generateValue()
 		}
 	}
-	route, mustFail := chooseElement(w.random, protocols[:]), w.random.IntN(20) == 0
+	mustFail := w.random.IntN(20) == 0
 	transaction.Call, err = w.recordCall(ctx, w.index, route, func(ctx context.Context, target *session) error {
 		if slices.Contains(interactiveProtocols, route) {
 			return target.runInteractive(ctx, route, func(runStatement statementRunner) error {
@@ -69,21 +77,18 @@ func (w *worker) accessLists(ctx context.Context) (err error) {
 		return runBatchedSteps(ctx, target, route, transaction.Steps, mustFail)
 	})
 	if mustFail && transaction.Outcome == history.Acknowledged {
-		return fmt.Errorf("%w: transaction %+v violates a constraint but was acknowledged", history.ErrViolation, transaction.Call)
+		return transaction, fmt.Errorf("%w: transaction %+v violates a constraint but was acknowledged", history.ErrViolation, transaction.Call)
 	} else if mustFail {
 		transaction.Outcome = history.NotExecuted
 	}
-	current.mutex.Lock()
-	defer current.mutex.Unlock()
-	current.Transactions = append(current.Transactions, transaction)
-	return err
+	return transaction, err
 }
 
 func runBatchedSteps(ctx context.Context, target *session, route protocol, steps []history.Step, mustFail bool) error {
 	statements := make([]client.Statement, len(steps))
 	for index, step := range steps {
 		if statements[index] = buildRead(listTable, step.Key); step.Appended != "" {
-			statements[index] = buildAppend(step.Key, step.Appended)
+			statements[index] = buildAppend(listTable, step.Key, step.Appended)
 		}
 	}
 	if mustFail {

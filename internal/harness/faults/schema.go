@@ -40,8 +40,8 @@ func buildWrite(table string, id int64, value string) client.Statement {
 		" (id, value) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET value = excluded.value", id, value)
 }
 
-func buildAppend(id int64, element string) client.Statement {
-	return client.NewStatement("INSERT INTO lists (id, value) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET value = value || excluded.value", id, element+" ")
+func buildAppend(table string, id int64, element string) client.Statement {
+	return client.NewStatement("INSERT INTO "+table+" (id, value) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET value = "+table+".value || excluded.value", id, element+" ")
 }
 
 // buildReads uses one statement per row, so that the result also tests isolation between statements.

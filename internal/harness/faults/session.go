@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -34,6 +35,9 @@ var interactiveProtocols = []protocol{protocolPostgresInteractive, protocolLibSQ
 // errNotCommitted marks a failure before the client asked for a commit.
 var errNotCommitted = errors.New("commit was not requested")
 
+// connectionKind holds the settings of a client. The zero value selects the database quorate and its default isolation level.
+type connectionKind struct{ database, isolation string }
+
 // session holds one client's connections to one host. It never retries. Its methods return the first
 // value of each statement's result as text, which is empty if there is no row.
 type session struct {
@@ -42,6 +46,7 @@ type session struct {
 	postgres             *pgx.Conn
 	libSQLTransport      http.Transport
 	user, password       string
+	kind                 connectionKind
 }
 
 // newSession uses the credentials and the TLS configuration of options.
@@ -78,6 +83,13 @@ func (s *session) connectPostgres(ctx context.Context) error {
 	config, err := pgx.ParseConfig(s.postgresURL)
 	if err == nil {
 		config.User, config.Password = s.user, s.password
+		config.Database = cmp.Or(s.kind.database, config.Database)
+		if s.kind.isolation != "" {
+			config.RuntimeParams["default_transaction_isolation"] = s.kind.isolation
+		}
+		if s.kind.isolation != "" && s.kind.database == "" {
+			config.RuntimeParams["quorate.read_committed"] = "on"
+		}
 		s.postgres, err = pgx.ConnectConfig(ctx, config)
 	}
 	if err != nil {
@@ -113,8 +125,12 @@ func (s *session) runTransaction(
 func runHTTPTransaction(
 	ctx context.Context, httpClient *client.Client, idempotencyKey string, statements []client.Statement,
 ) ([]string, error) {
-	response, err := httpClient.Run(ctx, client.Request{Statements: statements, IdempotencyKey: idempotencyKey})
-	values := make([]string, len(statements))
+	return runHTTPRequest(ctx, httpClient, client.Request{Statements: statements, IdempotencyKey: idempotencyKey})
+}
+
+func runHTTPRequest(ctx context.Context, httpClient *client.Client, request client.Request) ([]string, error) {
+	response, err := httpClient.Run(ctx, request)
+	values := make([]string, len(request.Statements))
 	for index, result := range response.Results {
 		values[index] = formatFirstValue(result)
 	}
@@ -207,7 +223,7 @@ func classifyError(err error) (outcome history.Outcome, isExpected bool) {
 		case "23514", "40001", "53000", "57014", "57P01", "57P03":
 			return history.NotExecuted, true
 		}
-		return history.Unknown, false
+		return history.NotExecuted, postgresError.Code == "55000" && strings.Contains(postgresError.Message, "lost its advisory locks")
 	}
 	switch {
 	case err == nil:

@@ -112,6 +112,9 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	for clientID := range receiptClientCount {
 		startTask(&workers, func(ctx context.Context) error { return t.generateReceipts(ctx, clientID) })
 	}
+	for index := range isolationClientCount {
+		startTask(&workers, func(ctx context.Context) error { return t.generateIsolationLoad(ctx, index) })
+	}
 	startTask(&workers, t.generateInvoices)
 	startTask(&workers, t.rewritePadding)
 	startTask(&checkers, t.sampleViews)
@@ -149,11 +152,15 @@ func (t *trial) startCluster(ctx context.Context) error {
 	if err := start(); err != nil {
 		return err
 	}
-	return t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
+	err := t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
 		_, err := runHTTPTransaction(ctx, nodeClient, "schema", slices.Concat(
 			buildSchema(t.options.ClientCount), buildWideRows(), buildEntrySchema(), buildReceiptSchema(), buildInvoiceSchema()))
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return t.createIsolationTables(ctx)
 }
 
 func (t *trial) checkFinalBalances(ctx context.Context) error {

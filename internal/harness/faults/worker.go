@@ -14,9 +14,10 @@ import (
 // worker is one client. It makes one call at a time.
 type worker struct {
 	*trial
-	index    int
-	random   *rand.Rand
-	sessions map[*localcluster.Node]*session
+	index      int
+	random     *rand.Rand
+	sessions   map[*localcluster.Node]*session
+	connection connectionKind
 	// valueCount makes written values unique.
 	valueCount int
 
@@ -78,8 +79,11 @@ func (w *worker) getSession(selector int) (*localcluster.Node, *session, error) 
 	} else if existing != nil {
 		existing.closeConnections()
 	}
-	created, err := newSession(node, w.getApplicationOptions())
+	options := w.getApplicationOptions()
+	options.Database = w.connection.database
+	created, err := newSession(node, options)
 	if err == nil {
+		created.kind = w.connection
 		w.sessions[node] = created
 	}
 	return node, created, err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/platform/mutation"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -125,7 +126,7 @@ func (t *table) acquire(requested grant, waits bool) (isGranted bool, _ *waiter,
 	state := t.getState(requested.lock)
 	blockers := state.listBlockers(&requested, state.waiters)
 	switch {
-	case len(blockers) == 0:
+	case len(blockers) == 0 || mutation.IsEnabled(mutation.ShareAdvisoryLocks):
 		t.addGrant(requested)
 		return true, nil, nil
 	case !waits:

@@ -1,0 +1,41 @@
+//go:build mutation
+
+package faults
+
+import (
+	"errors"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/harness/faults/history"
+	"quorate/internal/platform/mutation"
+)
+
+func TestHistoryCheckCatchesMutations(t *testing.T) {
+	binaryPath := filepath.Join(t.TempDir(), "quorate")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-tags", "mutation", "-o", binaryPath, "quorate/cmd/quorate").CombinedOutput(); err != nil {
+		t.Fatalf("build the server: %v\n%s", err, output)
+	}
+	for enabled, expectedText := range map[mutation.Mutation]string{
+		mutation.SkipRowLocks:            "read-committed: ",
+		mutation.SkipStatementValidation: "stale read",
+		mutation.SkipReadValidation:      "workload postgres-serializable: ",
+		mutation.ShareAdvisoryLocks:      "workload advisory-locks: ",
+	} {
+		t.Run(string(enabled), func(t *testing.T) {
+			t.Setenv("QUORATE_MUTATION", string(enabled))
+			_, err := Run(t.Context(), Options{
+				BinaryPath: binaryPath, OutputDirectory: t.TempDir(), Seed: 1, ClusterCount: 1, NodeCount: 3, ClientCount: 2, CallsPerSecond: 200,
+				Duration: 3 * time.Second, Faults: []string{"transfer"}, RecoveryTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+			})
+			if !errors.Is(err, history.ErrViolation) || !strings.Contains(err.Error(), expectedText) {
+				t.Fatalf("error = %v, expected a violation with %q", err, expectedText)
+			}
+			t.Log(err)
+		})
+	}
+}
