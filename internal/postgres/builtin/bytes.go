@@ -152,6 +152,51 @@ func (t *table) addBitStrings() {
 	t.addScalar("bitnot", func(_ *Call, a []Value) (Value, error) {
 		return query.NewTextBytes(bytes.Map(func(digit rune) rune { return digit ^ 1 }, a[0].Bytes())), nil
 	})
+	for name, operator := range map[string]string{"bit_and": "bitand", "bit_or": "bitor", "bit_xor": "bitxor"} {
+		t.addAggregate(name+"(bit)", func(*Function) Accumulator { return &reduction{combine: t.functionsByName[operator][0].Scalar} })
+	}
+	for name, direction := range map[string]int{"bitshiftleft": 1, "bitshiftright": -1} {
+		t.addScalar(name, func(c *Call, a []Value) (Value, error) {
+			digits, output := a[0].Bytes(), c.getBuffer()
+			for index := range digits {
+				if index += direction * int(a[1].Integer()); index >= 0 && index < len(digits) {
+					output = append(output, digits[index])
+				} else {
+					output = append(output, '0')
+				}
+			}
+			return c.returnText(output)
+		})
+	}
+	t.addScalar("bit(int4,int4) bit(int8,int4)", func(c *Call, a []Value) (Value, error) {
+		const maxBitCount = 1<<31 - 8
+		output, length := c.getBuffer(), a[1].Integer()
+		if length <= 0 || length > maxBitCount {
+			length = 1
+		}
+		if err := types.CheckSize(int(length)); err != nil {
+			return Value{}, err
+		}
+		for position := length - 1; position >= 0; position-- {
+			output = append(output, '0'+byte(a[0].Integer()>>position&1))
+		}
+		return c.returnText(output)
+	})
+	t.addScalar("set_bit(bit,int4,int4)", func(c *Call, a []Value) (Value, error) {
+		if err := checkIndex(a[1].Integer(), int64(len(a[0].Bytes()))); err != nil {
+			return Value{}, err
+		}
+		if a[2].Integer()&^1 != 0 {
+			return Value{}, newParameterError("new bit must be 0 or 1")
+		}
+		output := append(c.getBuffer(), a[0].Bytes()...)
+		output[a[1].Integer()] = '0' + byte(a[2].Integer())
+		return c.returnText(output)
+	})
+	t.addScalar("octet_length(bit)", func(_ *Call, a []Value) (Value, error) { return newCount((len(a[0].Bytes()) + 7) / 8) })
+	t.addScalar("position(bit,bit)", func(_ *Call, a []Value) (Value, error) {
+		return newCount(min(bytes.Index(a[0].Bytes(), a[1].Bytes())+1, len(a[0].Bytes())))
+	})
 	t.addScalar("bit_count(bit)", func(_ *Call, a []Value) (Value, error) { return newCount(bytes.Count(a[0].Bytes(), []byte("1"))) })
 	t.addScalar("get_bit(bit,int4)", func(_ *Call, a []Value) (Value, error) {
 		if err := checkIndex(a[1].Integer(), int64(len(a[0].Bytes()))); err != nil {

@@ -30,6 +30,8 @@ type Call struct {
 	Sleep func(time.Duration) error
 
 	buffer []byte
+	// ranges holds space for the operands of an operator on ranges.
+	ranges [2][]types.Range
 	// uuidCount counts the calls of uuidv7 since StartStatement.
 	uuidCount uint64
 	// These arguments are usually the same in every row.

@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"slices"
+
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
@@ -27,7 +29,7 @@ func getEncodingFamily(t *types.Type) *types.Type {
 // findCollation returns the collation of a type, or of all types that a pseudo-type stands for.
 func findCollation(t *types.Type) (_ types.Collation, isSupported bool) {
 	switch t {
-	case types.AnyArray:
+	case types.AnyArray, types.AnyRange, types.AnyMultirange:
 		return types.CollationArray, true
 	case types.AnyEnum:
 		return types.CollationBinary, true
@@ -36,7 +38,7 @@ func findCollation(t *types.Type) (_ types.Collation, isSupported bool) {
 }
 
 func (t *table) addComparisons() {
-	for _, operator := range t.operators {
+	for _, operator := range slices.Concat(t.operators, t.extensionOperators) {
 		name := operator.Name
 		if len(name) > 2 && name[0] == '~' && name[len(name)-1] == '~' { // ~<~ and the like compare bytes, as the collation C does.
 			name = name[1 : len(name)-1]

@@ -71,7 +71,7 @@ var hashesByName = map[string]func() hash.Hash{
 func (t *table) addExtensionFunctions() {
 	for index, line := range strings.Split(extensionSignatures, "\n") {
 		fields := strings.Fields(line)
-		f := &Function{OID: types.OID(firstExtensionOID + index), Name: fields[1], Volatility: Volatility(fields[2][0]), IsStrict: true, Result: types.FindByName(fields[3])}
+		f := &Function{OID: types.OID(firstExtensionOID + index), Name: fields[1], Extension: fields[0], Volatility: Volatility(fields[2][0]), IsStrict: true, Result: types.FindByName(fields[3])}
 		for _, name := range fields[4:] {
 			f.ArgumentTypes = append(f.ArgumentTypes, types.FindByName(name))
 		}

@@ -37,8 +37,10 @@ const (
 
 // Function is one overload of a built-in function. It is immutable once the program is initialized.
 type Function struct {
-	OID        types.OID
-	Name       string
+	OID  types.OID
+	Name string
+	// Extension is empty for a function of pg_catalog.
+	Extension  string
 	Kind       Kind
 	Volatility Volatility
 	// IsStrict means that a NULL argument gives NULL, or no rows. An aggregate skips rows whose first argument is NULL.
@@ -148,6 +150,8 @@ func (f *Function) FormatCall(arguments []string, argumentTypes []*types.Type) s
 type Operator struct {
 	OID  types.OID
 	Name string
+	// Extension is empty for an operator of pg_catalog.
+	Extension string
 	// Left is nil for a prefix operator.
 	Left, Right, Result *types.Type
 	Function            *Function

@@ -39,6 +39,8 @@ type reference struct {
 func newReference(t *testing.T) *reference {
 	require.LongRun(t)
 	r := &reference{connection: differential.ConnectToNewDatabase(t, differential.GetReferenceURL(t)), call: &Call{Environment: &Environment{}}}
+	require.NoError(t, r.connection.Exec(t.Context(), `CREATE EXTENSION "uuid-ossp"; CREATE EXTENSION pgcrypto; CREATE EXTENSION citext; `+
+		`CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch`).Close())
 	t.Cleanup(func() { t.Logf("%d comparisons, of which %d were refused", r.comparisonCount, r.refusalCount) })
 	return r
 }
@@ -103,7 +105,7 @@ func (r *reference) formatValue(valueType *types.Type, value Value) ([]byte, err
 
 func TestFormatsMatchPostgreSQL(t *testing.T) {
 	r := newReference(t)
-	for _, valueType := range types.ListBuiltin() {
+	for _, valueType := range slices.Concat(types.ListBuiltin(), []*types.Type{types.Citext, types.Hstore}) {
 		inputs := getSamples(valueType)
 		for round := range uint32(min(len(inputs), 3)) {
 			r.startCase(t, valueType.OID<<8|round)
@@ -146,8 +148,17 @@ func (r *reference) compareFormats(t *testing.T, valueType *types.Type, input st
 // chooseTypes resolves the pseudo-types of f. It returns no result type if an argument has no samples.
 func (r *reference) chooseTypes(f *Function) (argumentTypes []*types.Type, result *types.Type) {
 	element := []*types.Type{types.Int4, types.Int4, types.Text, types.Numeric, types.Float8, types.Interval}[r.random.IntN(6)]
+	var rangeType *types.Type
+	if slices.ContainsFunc(f.ArgumentTypes, isRangeParameter) {
+		rangeType = types.FindByName([]string{"int4range", "numrange"}[r.random.IntN(2)])
+		element = rangeType.Subtype
+	}
 	resolve := func(t *types.Type) *types.Type {
 		switch t {
+		case types.AnyRange:
+			return rangeType
+		case types.AnyMultirange:
+			return rangeType.Multirange
 		case types.Any:
 			candidates := []*types.Type{types.Text, types.Text, types.Text, types.Int4, types.Bool, types.Numeric, types.Float8, types.Timestamptz, types.Date, types.Int4.Array, types.JSON, types.JSONB}
 			return candidates[r.random.IntN(len(candidates))]
@@ -192,7 +203,7 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 
 // isOversized excludes the counts that would make PostgreSQL build a value beyond Quorate's limit.
 func isOversized(f *Function, value Value, t *types.Type) bool {
-	return isIntegerType(t) && value.Integer() > 3000 && slices.Contains([]string{"repeat", "lpad", "rpad", "format", "factorial"}, f.Name)
+	return isIntegerType(t) && value.Integer() > 3000 && slices.Contains([]string{"repeat", "lpad", "rpad", "format", "factorial", "bit"}, f.Name)
 }
 
 // maxRowCount bounds a series.
@@ -260,7 +271,7 @@ func buildQuery(f *Function, argumentTypes []*types.Type, rowCount int) string {
 	for index := range argumentTypes {
 		names = append(names, fmt.Sprintf("column%d", index+1))
 	}
-	switch name := `pg_catalog."` + f.Name + `"`; {
+	switch name := map[bool]string{true: "pg_catalog", false: "public"}[f.Extension == ""] + `."` + f.Name + `"`; {
 	case f.Kind == KindAggregate:
 		return fmt.Sprintf("SELECT %s(%s) FROM (VALUES %s) v", name, strings.Join(names, ", "), strings.Join(rows, ", "))
 	case len(f.Columns) > 1:
@@ -284,9 +295,12 @@ func isClose(expected, actual [][]byte) bool {
 
 func TestFunctionsMatchPostgreSQL(t *testing.T) {
 	r := newReference(t)
-	for _, f := range ListFunctions() {
+	for _, f := range getTable().functionsByOID {
+		if f == nil || f.Extension == "" && !slices.Contains(FindFunctions(f.Name), f) { // It is a helper.
+			continue
+		}
 		isImplemented := f.Scalar != nil || f.OpenRows != nil || f.NewAccumulator != nil && f.Kind == KindAggregate
-		if !isImplemented || f.Volatility == Volatile || len(f.ArgumentTypes) == 0 || f.Result.IsObjectReference() {
+		if !isImplemented || f.Volatility == Volatile || len(f.ArgumentTypes) == 0 && f.Volatility != Immutable || f.Result.IsObjectReference() {
 			continue
 		}
 		t.Run(f.Name, func(t *testing.T) {
@@ -320,17 +334,4 @@ func (r *reference) compareCall(t *testing.T, f *Function) {
 		actual = expected
 	}
 	r.compare(t, fmt.Sprintf("%s%v of %s", f.Name, argumentTypes, formatValues(parameters, nil)), formatValues(expected, expectedError), formatValues(actual, err))
-}
-
-func TestExtensionFunctionsMatchPostgreSQL(t *testing.T) {
-	r := newReference(t)
-	require.NoError(t, r.connection.Exec(t.Context(), `CREATE EXTENSION "uuid-ossp" SCHEMA pg_catalog; CREATE EXTENSION pgcrypto SCHEMA public; `+
-		`ALTER FUNCTION digest(text, text) SET SCHEMA pg_catalog; ALTER FUNCTION hmac(bytea, bytea, text) SET SCHEMA pg_catalog`).Close())
-	for _, f := range getTable().matchFunctions("uuid-ossp.uuid_nil uuid-ossp.uuid_ns_dns uuid-ossp.uuid_ns_url uuid-ossp.uuid_ns_oid uuid-ossp.uuid_ns_x500 " +
-		"uuid-ossp.uuid_generate_v3 uuid-ossp.uuid_generate_v5 pgcrypto.digest(text,text) pgcrypto.hmac(bytea,bytea,text)") {
-		r.startCase(t, f.OID)
-		for range *callCount {
-			r.compareCall(t, f)
-		}
-	}
 }

@@ -18,14 +18,21 @@ import (
 //go:embed signatures.tsv
 var signatureTable string
 
+// extensionTable lists the objects of extensions in the same format. FindFunctions and FindOperators have them as "EXTENSION.NAME".
+//
+//go:generate psql -Xq -f extensions.sql -o extensions.tsv
+//go:embed extensions.tsv
+var extensionTable string
+
 type table struct {
-	functionsByOID  [types.FirstUserOID]*Function
-	functions       []*Function
-	functionsByName map[string][]*Function
-	operators       []*Operator
-	operatorsByName map[string][]*Operator
-	casts           []*Cast
-	castsByTypes    map[[2]types.OID]*Cast
+	functionsByOID     [types.FirstUserOID]*Function
+	functions          []*Function
+	functionsByName    map[string][]*Function
+	operators          []*Operator
+	operatorsByName    map[string][]*Operator
+	extensionOperators []*Operator
+	casts              []*Cast
+	castsByTypes       map[[2]types.OID]*Cast
 }
 
 // The table is built on its first use, so that a program without a PostgreSQL database does not pay for it.
@@ -106,25 +113,42 @@ func parseType(text string) *types.Type { return types.FindByOID(parseOID(text))
 
 func parseTable() *table {
 	t := &table{functionsByName: map[string][]*Function{}, operatorsByName: map[string][]*Operator{}, castsByTypes: map[[2]types.OID]*Cast{}}
-	for line := range strings.Lines(signatureTable) {
+	for line := range strings.Lines(signatureTable + extensionTable) {
 		switch fields := strings.Split(strings.TrimSuffix(line, "\n"), "\t"); fields[0] {
 		case "F":
 			f := parseFunction(fields[1:])
-			t.functionsByOID[f.OID], t.functions = f, append(t.functions, f)
-			t.functionsByName[f.Name] = append(t.functionsByName[f.Name], f)
+			t.functionsByOID[f.OID], t.functionsByName[f.Name] = f, append(t.functionsByName[f.Name], f)
+			if f.Extension, f.Name = splitExtension(f.Name); f.Extension == "" {
+				t.functions = append(t.functions, f)
+			}
 		case "O":
 			o := &Operator{OID: parseOID(fields[1]), Name: fields[2], Left: parseType(fields[3]), Right: parseType(fields[4]), Result: parseType(fields[5]),
 				Function: t.functionsByOID[parseOID(fields[6])], Commutator: parseOID(fields[7]), Negator: parseOID(fields[8])}
-			t.operators, t.operatorsByName[o.Name] = append(t.operators, o), append(t.operatorsByName[o.Name], o)
+			t.operatorsByName[o.Name] = append(t.operatorsByName[o.Name], o)
+			if o.Extension, o.Name = splitExtension(o.Name); o.Extension == "" {
+				t.operators = append(t.operators, o)
+			} else {
+				t.extensionOperators = append(t.extensionOperators, o)
+			}
 		case "C":
 			c := &Cast{OID: parseOID(fields[1]), Source: parseType(fields[2]), Target: parseType(fields[3]),
 				Function: t.functionsByOID[parseOID(fields[4])], Context: CastContext(fields[5][0]), UsesText: fields[6] == "i"}
 			if c.Source != c.Target { // The others apply a modifier.
-				t.casts, t.castsByTypes[[2]types.OID{c.Source.OID, c.Target.OID}] = append(t.casts, c), c
+				t.castsByTypes[[2]types.OID{c.Source.OID, c.Target.OID}] = c
+				if c.Source.Extension == "" && c.Target.Extension == "" {
+					t.casts = append(t.casts, c)
+				}
 			}
 		}
 	}
 	return t
+}
+
+func splitExtension(qualifiedName string) (extension, name string) {
+	if extension, name, isQualified := strings.Cut(qualifiedName, "."); isQualified {
+		return extension, name
+	}
+	return "", qualifiedName
 }
 
 func parseFunction(fields []string) *Function {
@@ -227,4 +251,8 @@ func (t *table) implementAll() {
 	t.addJSONBuilders()
 	t.addJSONEditing()
 	t.addNetworkFunctions()
+	t.addRangeFunctions()
+	t.addHstoreFunctions()
+	t.addCitextFunctions()
+	t.addSimilarityFunctions()
 }

@@ -41,12 +41,7 @@ func newSubstringError() error {
 	return query.NewSQLError(sqlstate.SubstringError, "negative substring length not allowed")
 }
 
-func toLower(character byte) byte {
-	if character-'A' < 26 {
-		return character + 'a' - 'A'
-	}
-	return character
-}
+func toLower(character byte) byte { return types.ToLower(character) }
 
 func toUpper(character byte) byte {
 	if character-'a' < 26 {

@@ -13,6 +13,8 @@ type Binding struct {
 	// element is nil if every argument of the family of anyelement is unknown.
 	element, array *types.Type
 	compatible     *types.Type
+	// rangeType is nil unless an argument is a range or multirange. No built-in function has anycompatiblerange.
+	rangeType *types.Type
 }
 
 func isCompatibleFamily(t *types.Type) bool { return strings.HasPrefix(t.Name, "anycompatible") }
@@ -37,8 +39,15 @@ func Bind(arguments, parameters []*types.Type) (b Binding, isConsistent bool) {
 			if parameter == types.AnyArray {
 				b.array = base
 			}
-		case strings.HasSuffix(parameter.Name, "range"): // No value of a range type can exist.
-			return b, false
+		case strings.HasSuffix(parameter.Name, "range"):
+			rangeType := base
+			if strings.HasSuffix(parameter.Name, "multirange") {
+				rangeType = base.Range
+			}
+			if rangeType == nil || rangeType.Subtype == nil || isCompatibleFamily(parameter) {
+				return b, false
+			}
+			b.rangeType, element = rangeType, rangeType.Subtype
 		}
 		switch {
 		case isCompatibleFamily(parameter):
@@ -71,6 +80,10 @@ func (b Binding) ResolveType(t *types.Type) (*types.Type, error) {
 		element = b.compatible
 	}
 	switch {
+	case t == types.AnyRange && b.rangeType != nil:
+		return b.rangeType, nil
+	case t == types.AnyMultirange && b.rangeType != nil:
+		return b.rangeType.Multirange, nil
 	case element == nil || strings.HasSuffix(t.Name, "range"):
 		return nil, query.NewSQLError(sqlstate.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
 	case t == types.AnyArray && b.array != nil:

@@ -3,6 +3,7 @@ package types
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"quorate/internal/postgres/datetime"
 	"quorate/internal/postgres/jsonb"
@@ -22,11 +23,13 @@ const (
 	CollationArray
 	CollationRecord
 	CollationJSONB
+	// CollationCaseless compares the letters of ASCII in lower case.
+	CollationCaseless
 )
 
 // String returns the name for a COLLATE clause of SQLite.
 func (c Collation) String() string {
-	return [...]string{"BINARY", "RTRIM", "pg_interval_order", "pg_array_order", "pg_record_order", "pg_jsonb_order"}[c]
+	return [...]string{"BINARY", "RTRIM", "pg_interval_order", "pg_array_order", "pg_record_order", "pg_jsonb_order", "NOCASE"}[c]
 }
 
 // CustomCollations lists those that are not part of SQLite.
@@ -45,6 +48,8 @@ func (c Collation) Compare(left, right []byte) int {
 		return compareRecords(left, right)
 	case CollationJSONB:
 		return jsonb.Compare(left, right)
+	case CollationCaseless:
+		return slices.CompareFunc(left, right, func(left, right byte) int { return cmp.Compare(ToLower(left), ToLower(right)) })
 	}
 	return bytes.Compare(left, right)
 }
@@ -72,4 +77,12 @@ func TrimPadding(text []byte) []byte {
 		end--
 	}
 	return text[:end]
+}
+
+// ToLower changes only the letters of ASCII, as the collation C does.
+func ToLower(character byte) byte {
+	if character-'A' < 26 {
+		return character + 'a' - 'A'
+	}
+	return character
 }

@@ -114,11 +114,16 @@ func checkBinaryLength(t *Type, input []byte) error {
 func isSpace(character byte) bool { return character == ' ' || character-'\t' <= '\r'-'\t' }
 func isDigit(character byte) bool { return character-'0' <= 9 }
 
-// trimSpace removes ASCII white space only.
-func trimSpace(text []byte) []byte {
+func trimLeadingSpace(text []byte) []byte {
 	for len(text) > 0 && isSpace(text[0]) {
 		text = text[1:]
 	}
+	return text
+}
+
+// trimSpace removes ASCII white space only.
+func trimSpace(text []byte) []byte {
+	text = trimLeadingSpace(text)
 	for len(text) > 0 && isSpace(text[len(text)-1]) {
 		text = text[:len(text)-1]
 	}

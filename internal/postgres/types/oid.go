@@ -63,6 +63,8 @@ var (
 	AnyElement            = declareType(2283)
 	AnyNonArray           = declareType(2776)
 	AnyEnum               = declareType(3500)
+	AnyRange              = declareType(3831)
+	AnyMultirange         = declareType(4537)
 	AnyCompatible         = declareType(5077)
 	AnyCompatibleArray    = declareType(5078)
 	AnyCompatibleNonArray = declareType(5079)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"strings"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -78,7 +79,7 @@ func parseRecordText(c *Context, t *Type, input []byte) (Value, error) {
 		if rest, separator = rest[1:], ','; rest[0] != ',' && rest[0] != ')' {
 			var text []byte
 			var err error
-			if text, rest = cutRecordText(rest); len(rest) == 0 {
+			if text, rest = cutQuotedField(rest, ",)"); len(rest) == 0 {
 				return Value{}, malformed
 			}
 			if value, err = field.Type.ParseTextWithModifier(c, text, field.Modifier); err != nil {
@@ -93,12 +94,12 @@ func parseRecordText(c *Context, t *Type, input []byte) (Value, error) {
 	return query.NewTextBytes(encoded), CheckSize(len(encoded))
 }
 
-// cutRecordText reads one field, up to a comma or parenthesis outside quotes.
-func cutRecordText(input []byte) (text, rest []byte) {
+// cutQuotedField reads one field of a record or range, up to one of terminators outside quotes.
+func cutQuotedField(input []byte, terminators string) (text, rest []byte) {
 	isQuoted := false
 	for index := 0; index < len(input); index++ {
 		switch character := input[index]; {
-		case !isQuoted && (character == ',' || character == ')'):
+		case !isQuoted && strings.IndexByte(terminators, character) >= 0:
 			return text, input[index:]
 		case index+1 < len(input) && (character == '\\' || isQuoted && character == '"' && input[index+1] == '"'):
 			index++

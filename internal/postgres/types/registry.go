@@ -15,10 +15,8 @@ import (
 //go:embed types.tsv
 var typeTable string
 
-const maxBuiltinOID = 6200
-
 var (
-	typesByOID   [maxBuiltinOID]*Type
+	typesByOID   [FirstUserOID]*Type
 	typesByName  = map[string]*Type{}
 	builtinTypes []*Type
 )
@@ -51,6 +49,8 @@ func init() {
 		typesByName[t.Name], builtinTypes = t, append(builtinTypes, t)
 	}
 	implementTypes()
+	implementRanges()
+	implementExtensionTypes()
 	for _, t := range builtinTypes {
 		if t.Element != nil && t.codec == nil {
 			t.implementArray()
@@ -94,9 +94,9 @@ func implementTypes() {
 	}
 }
 
-// FindByOID returns the built-in type with the given OID, or nil.
+// FindByOID returns the built-in type or the type of an extension with the given OID, or nil.
 func FindByOID(oid OID) *Type {
-	if oid >= maxBuiltinOID {
+	if oid >= FirstUserOID {
 		return nil
 	}
 	return typesByOID[oid]

@@ -62,6 +62,10 @@ type Type struct {
 	Labels []EnumLabel
 	// Fields lists the attributes of a composite type.
 	Fields []Field
+	// Subtype is the type of the bounds of a range, and Multirange its multirange. Range is that of a multirange.
+	Subtype, Multirange, Range *Type
+	// Extension names the extension that must be installed for the type to be visible. It is in that extension's schema.
+	Extension string
 
 	// Storage is the storage class of the values. That of a float is KindReal, although NaN is a text.
 	Storage query.Kind
