@@ -14,6 +14,8 @@ import (
 type writtenView struct {
 	name  string
 	table *ir.Source
+	// relations holds the view and those under it.
+	relations []*catalog.Relation
 	// columns and filters are expressions over table.
 	columns []namedExpr
 	filters []ir.Expr
@@ -28,6 +30,9 @@ func resolveWrittenView(s *scope, view *catalog.Relation) *writtenView {
 	}
 	inner := s.newStoredScope(view.Query).newChild()
 	written := &writtenView{name: view.Name, table: resolveTarget(inner, node.FromClause[0].GetRangeVar())}
+	if written.relations = []*catalog.Relation{view}; inner.view != nil {
+		written.relations = append(written.relations, inner.view.relations...)
+	}
 	addTarget(inner, written.table)
 	inner.selection = &ir.Select{}
 	analyzeWindowClause(inner, node.WindowClause)

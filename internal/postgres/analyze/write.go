@@ -34,6 +34,9 @@ func analyzeWrite(parent *scope, node *ast.Node) *ir.Write {
 	default:
 		refuseNode(node)
 	}
+	if s.view != nil {
+		write.Views = s.view.relations
+	}
 	for index, value := range write.Returning {
 		write.Returning[index] = resolveUnknown(s, value)
 		write.Columns[index].Typed = write.Returning[index].GetType()

@@ -40,6 +40,8 @@ type Write struct {
 	With []*CommonTable
 	// Target is the table. In Returning it is the row after an INSERT or an UPDATE, and elsewhere the row before.
 	Target *Source
+	// Views holds the views through which the write goes to Target, outermost first.
+	Views []*catalog.Relation
 
 	// Rows supplies an INSERT with the values of the columns InsertedColumns, which are indexes into Target.Columns.
 	// They include the defaults, and are coerced to the columns' types.
