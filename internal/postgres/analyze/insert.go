@@ -35,7 +35,7 @@ func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 	default:
 		write.Rows = builder.analyzeQuery(selection)
 	}
-	write.Rows.Columns = nil
+	write.Rows.Columns, write.ListedColumns = nil, builder.listed
 	for _, column := range builder.stored {
 		write.InsertedColumns = append(write.InsertedColumns, column.Number-1)
 		write.Rows.Columns = append(write.Rows.Columns, write.Target.Columns[column.Number-1])

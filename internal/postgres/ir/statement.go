@@ -42,6 +42,8 @@ type Write struct {
 	Target *Source
 	// Views holds the views through which the write goes to Target, outermost first.
 	Views []*catalog.Relation
+	// ListedColumns holds the columns for which an INSERT has values of its own.
+	ListedColumns []*catalog.Column
 
 	// Rows supplies an INSERT with the values of the columns InsertedColumns, which are indexes into Target.Columns.
 	// They include the defaults, and are coerced to the columns' types.

@@ -77,6 +77,9 @@ type Walker struct {
 	VisitExpr func(Expr) bool
 	// VisitSource is called before the contents of a source, and before any reference to it. It may be nil.
 	VisitSource func(*Source)
+	// VisitQuery and VisitWrite are called after the contents of their argument. They may be nil.
+	VisitQuery func(*Query)
+	VisitWrite func(*Write)
 	// EntersSubqueries includes the queries in expressions.
 	EntersSubqueries bool
 }
@@ -141,6 +144,9 @@ func (w Walker) WalkQuery(q *Query) {
 	}
 	w.WalkExpr(q.Limit)
 	w.WalkExpr(q.Offset)
+	if w.VisitQuery != nil {
+		w.VisitQuery(q)
+	}
 }
 
 // WalkStatement traverses statement.
@@ -169,6 +175,9 @@ func (w Walker) WalkWrite(write *Write) {
 		w.WalkExpr(conflict.Where)
 	}
 	visitAll(write.Returning, w.WalkExpr)
+	if w.VisitWrite != nil {
+		w.VisitWrite(write)
+	}
 }
 
 func (w Walker) walkAssignments(assignments []Assignment) {
