@@ -27,7 +27,7 @@ func TestHistoryCheckCatchesMutations(t *testing.T) {
 		mutation.ShareAdvisoryLocks:      "workload advisory-locks: ",
 	} {
 		t.Run(string(enabled), func(t *testing.T) {
-			t.Setenv("QUORATE_MUTATION", string(enabled))
+			t.Setenv("ENABLED_MUTATION", string(enabled))
 			_, err := Run(t.Context(), Options{
 				BinaryPath: binaryPath, OutputDirectory: t.TempDir(), Seed: 1, ClusterCount: 1, NodeCount: 3, ClientCount: 2, CallsPerSecond: 200,
 				Duration: 3 * time.Second, Faults: []string{"transfer"}, RecoveryTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
