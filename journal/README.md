@@ -73,6 +73,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [lost-pages](decisions/lost-pages.md) | A page that no member can repair fails only its statements | current |
 | [maintenance-latency](decisions/maintenance-latency.md) | Latency beside maintenance | current |
 | [memory-budget](decisions/memory-budget.md) | One memory budget | current |
+| [migration](decisions/migration.md) | A client copies typed tables into a PostgreSQL database | current |
 | [old-images](decisions/old-images.md) | Timelines, a log's age and counters bound the harm of old images | current |
 | [online-jobs](decisions/online-jobs.md) | Long writes and schema changes beside the writer | current |
 | [operator-faults](decisions/operator-faults.md) | Faults around the identity protocol | current |

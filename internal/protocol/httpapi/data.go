@@ -93,6 +93,9 @@ func (e *exchange) decodeStatements(allowsSQLText bool) (err error) {
 	} else if err == nil {
 		err = e.analyzeWithinTimeout()
 	}
+	if err == nil && e.isDatabaseCommand() {
+		err = e.preparePostgresRequest()
+	}
 	if err != nil || e.request.Atomic || len(e.request.Statements) < 2 {
 		return err
 	}

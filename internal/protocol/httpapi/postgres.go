@@ -30,6 +30,18 @@ func (p *urlParameters) isPostgres() bool {
 	return p.database != "" && p.database != query.DefaultDatabase
 }
 
+// isDatabaseCommand reports whether the request is CREATE DATABASE or DROP DATABASE for query.DefaultDatabase, which is the only
+// database of an upgraded cluster. It follows the analysis.
+func (e *exchange) isDatabaseCommand() bool {
+	statements := e.request.Statements
+	if e.parameters.isPostgres() || len(statements) != 1 || !statements[0].Analysis.ChangesSchema {
+		return false
+	}
+	scanner := scan.NewScanner(statements[0].SQL)
+	verb := scanner.Next()
+	return (verb.IsWord("create") || verb.IsWord("drop")) && scanner.Next().IsWord("database")
+}
+
 func (e *exchange) buildSettings() (*query.Settings, error) {
 	values := map[string]string{}
 	for name, value := range map[string]string{"search_path": e.parameters.searchPath, "timezone": e.parameters.timeZone} {
@@ -42,7 +54,7 @@ func (e *exchange) buildSettings() (*query.Settings, error) {
 		}
 		values[name] = normalized
 	}
-	return query.NewSettings(e.parameters.database, cmp.Or(e.roundTrip.client.User, api.DefaultUser), values), nil
+	return query.NewSettings(cmp.Or(e.parameters.database, query.DefaultDatabase), cmp.Or(e.roundTrip.client.User, api.DefaultUser), values), nil
 }
 
 // preparePostgresRequest gives each statement of the decoded strings its own element of e.request.Statements.
