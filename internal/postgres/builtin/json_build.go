@@ -52,6 +52,8 @@ func (w *jsonWriter) writeValue(value Value, valueType *types.Type, separator st
 		w.write("null")
 	case valueType == types.Text || valueType == types.Varchar:
 		w.text = jsonb.AppendQuoted(w.text, value.Bytes())
+	case valueType == types.Hstore:
+		w.text = jsonb.Document(value.Bytes()).AppendText(w.text)
 	case valueType == types.Bool:
 		w.write([...]string{"false", "true"}[value.Integer()&1])
 	case valueType == types.Timestamp || valueType == types.Timestamptz:

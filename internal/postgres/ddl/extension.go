@@ -6,6 +6,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/types"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -33,6 +34,11 @@ func createExtension(c *change, statement *ast.CreateExtensionStmt) string {
 	header := catalog.Header{OID: c.Scope.AllocateOID(), Name: name, Schema: catalog.SystemSchemaOID, Comment: available.Comment}
 	if schemaName != "pg_catalog" {
 		header.Schema = c.resolveCreationSchema(newRangeVar([]string{schemaName, name}))
+	}
+	for _, dataType := range types.ListExtensionTypes(name) {
+		if c.Scope.FindDataType(header.Schema, dataType.Name) != nil {
+			fail(sqlstate.DuplicateObject, `type "%s" already exists`, dataType.Name)
+		}
 	}
 	c.putObject(&catalog.Extension{Header: header})
 	return tag

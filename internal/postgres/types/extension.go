@@ -1,6 +1,10 @@
 package types
 
-import "quorate/internal/query"
+import (
+	"strings"
+
+	"quorate/internal/query"
+)
 
 // The types of extensions. Their OIDs are stored.
 var (
@@ -32,3 +36,13 @@ func implementExtensionTypes() {
 
 // ListExtensionTypes returns the types that an extension creates, with their arrays. The caller must not change the slice.
 func ListExtensionTypes(extension string) []*Type { return typesByExtension[extension] }
+
+// FindExtensionType returns the type of an extension whose pg_type.typname is name, or nil.
+func FindExtensionType(name string) *Type {
+	for _, t := range typesByExtension[strings.TrimPrefix(name, "_")] {
+		if t.Name == name {
+			return t
+		}
+	}
+	return nil
+}

@@ -20,4 +20,4 @@ DROP EXTENSION "uuid-ossp" CASCADE;
 DROP EXTENSION IF EXISTS "uuid-ossp";
 INSERT INTO item (name) VALUES ('d');
 -- refused
-CREATE EXTENSION pg_trgm;
+CREATE EXTENSION file_fdw;
