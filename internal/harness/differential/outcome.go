@@ -83,7 +83,7 @@ func (s *Statement) Run(ctx context.Context, connection *pgconn.PgConn, protocol
 
 // formatType hides the OIDs that differ between databases.
 func formatType(oid uint32, modifier int32) string {
-	if builtin := types.FindByOID(oid); builtin != nil {
+	if builtin := types.FindByOID(oid); builtin != nil && builtin.Extension == "" {
 		return builtin.FormatName(modifier)
 	}
 	return "user-defined"
@@ -92,7 +92,7 @@ func formatType(oid uint32, modifier int32) string {
 // hasSameBinaryFormat reports whether the binary format of a type contains no OID of a user's object.
 func hasSameBinaryFormat(oid uint32) bool {
 	builtin := types.FindByOID(oid)
-	return builtin != nil && !builtin.NeedsCatalog() && builtin != types.ACLItem && builtin.Element != types.ACLItem
+	return builtin != nil && builtin.Extension == "" && !builtin.NeedsCatalog() && builtin != types.ACLItem && builtin.Element != types.ACLItem
 }
 
 func (s *Statement) collectLines(ctx context.Context, connection *pgconn.PgConn, protocol Protocol) (lines []string, err error) {

@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -14,17 +15,33 @@ import (
 	"quorate/internal/sql/sqlstate"
 )
 
+// getOperatorName returns "schema.name" only if the schema selects other overloads than the search path.
 func getOperatorName(s *scope, nodes []*ast.Node) string {
 	schemaName, name := splitName(s, listStrings(nodes))
-	if findSchemaOID(s, schemaName) != catalog.SystemSchemaOID {
-		fail(sqlstate.UndefinedFunction, "operator does not exist: %s.%s", schemaName, name)
+	if qualifiedName := schemaName + "." + name; schemaName != "" && !slices.Equal(listOperators(s, qualifiedName), listOperators(s, name)) {
+		return qualifiedName
 	}
 	return name
 }
 
+// listOperators takes a result of getOperatorName.
+func listOperators(s *scope, name string) (operators []*builtin.Operator) {
+	schemaName := ""
+	if index := strings.LastIndexByte(name, '.'); index >= 0 {
+		schemaName, name = name[:index], name[index+1:]
+	}
+	if findSchemaOID(s, schemaName) == catalog.SystemSchemaOID {
+		operators = slices.Clip(builtin.FindOperators(name))
+	}
+	for _, extension := range s.Scope.ResolveExtensions(schemaName) {
+		operators = append(operators, builtin.FindOperators(extension.Name+"."+name)...)
+	}
+	return operators
+}
+
 // resolveOperator takes one operand type for a prefix operator, and two otherwise.
-func resolveOperator(name string, operands []*types.Type) *builtin.Operator {
-	overloads := builtin.FindOperators(name)
+func resolveOperator(s *scope, name string, operands []*types.Type) *builtin.Operator {
+	overloads := listOperators(s, name)
 	var left *types.Type
 	right := operands[len(operands)-1].GetBase()
 	if len(operands) == 2 {
@@ -60,7 +77,7 @@ func resolveOperator(name string, operands []*types.Type) *builtin.Operator {
 }
 
 func buildOperator(s *scope, name string, operands ...ir.Expr) *ir.Call {
-	operator := resolveOperator(name, listTypes(operands))
+	operator := resolveOperator(s, name, listTypes(operands))
 	function := operator.Function
 	// The function of an operator on an alias of oid or on varchar has the operator's parameter types.
 	call := &ir.Call{Function: requireSupported(function), Operator: operator, Arguments: operands}

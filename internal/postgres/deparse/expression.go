@@ -45,7 +45,7 @@ func (p *printer) printExpression(expression ir.Expr, showsImplicitCasts bool) {
 	case *ir.Quantified:
 		p.printParenthesized(func() {
 			p.printOperand(e.Comparison.Arguments[0], e, true)
-			p.write(" ", e.Comparison.Operator.Name, map[bool]string{false: " ANY (", true: " ALL ("}[e.IsAll])
+			p.write(" ", p.formatOperator(e.Comparison.Operator), map[bool]string{false: " ANY (", true: " ALL ("}[e.IsAll])
 			p.printOperand(e.Array, e, !p.IsStored)
 			p.write(")")
 		})
@@ -152,7 +152,7 @@ func (p *printer) printCall(call *ir.Call) {
 				p.printOperand(arguments[0], call, true)
 				p.write(" ")
 			}
-			p.write(call.Operator.Name, " ")
+			p.write(p.formatOperator(call.Operator), " ")
 			p.printOperand(arguments[len(arguments)-1], call, true)
 		})
 	case call.IsSQLSyntax && p.printSQLSyntax(call):
@@ -258,7 +258,7 @@ func listSide(pairs []*ir.Call, index int) (side []ir.Expr) {
 }
 
 func (p *printer) printRowComparison(pairs []*ir.Call) {
-	p.printArguments("(ROW(", listSide(pairs, 0), ") "+pairs[len(pairs)-1].Operator.Name)
+	p.printArguments("(ROW(", listSide(pairs, 0), ") "+p.formatOperator(pairs[len(pairs)-1].Operator))
 	p.printArguments(" ROW(", listSide(pairs, 1), "))")
 }
 

@@ -108,7 +108,7 @@ func printList[T any](p *printer, elements []T, separator string, printElement f
 }
 
 func (p *printer) addReference(oid catalog.OID, column int) {
-	if reference := (catalog.Reference{OID: oid, Column: column}); oid >= catalog.FirstUserOID && !slices.Contains(p.references, reference) {
+	if reference := (catalog.Reference{OID: oid, Column: column}); catalog.IsDroppable(oid) && !slices.Contains(p.references, reference) {
 		p.references = append(p.references, reference)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
 )
 
 // FormatTriggerCondition prints the WHEN condition of a trigger, whose columns need the names of their rows.
@@ -42,4 +43,16 @@ func (p *printer) printExtensionSchema(function *builtin.Function) {
 			p.write(".")
 		}
 	}
+}
+
+// formatOperator qualifies the operator of an extension outside of the search path.
+func (p *printer) formatOperator(operator *builtin.Operator) string {
+	extension := p.Scope.FindExtension(operator.Extension)
+	if extension == nil {
+		return operator.Name
+	}
+	if p.addReference(extension.OID, 0); slices.Contains(p.Scope.ResolveExtensions(""), extension) {
+		return operator.Name
+	}
+	return "OPERATOR(" + types.QuoteIdentifier(p.Scope.FindSchemaByOID(extension.Schema).Name) + "." + operator.Name + ")"
 }

@@ -20,7 +20,7 @@ func splitCondition(condition ir.Expr) (terms []ir.Expr) {
 			terms = append(append(terms, listCommonJoinTerms(logical.Operands)...), term)
 		case call == nil || call.Operator == nil || call.Function.Native != "":
 			terms = append(terms, term)
-		case call.Operator.Name == "~~":
+		case call.Operator.Name == "~~" && call.Operator.Extension == "":
 			terms = append(append(terms, listPrefixBounds(call)...), term)
 		default:
 			terms = append(terms, restateTimeComparison(call)...)
