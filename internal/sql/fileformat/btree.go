@@ -57,7 +57,7 @@ func (f *File) parseCell(page *Page, pageType byte, offset int) (parsed cell) {
 		return parsed
 	}
 	payloadBytes, offset := readVarint(page[:], offset)
-	usableBytes := uint64(f.Header.countUsableBytes())
+	usableBytes := uint64(f.Header.CountUsableBytes())
 	minLocalBytes, maxLocalBytes := (usableBytes-12)*32/255-23, (usableBytes-12)*64/255-23
 	if pageType == tableLeaf {
 		_, offset = readVarint(page[:], offset)

@@ -83,10 +83,11 @@ func (p *Page) ClearSchema() {
 	const contentStartOffset = 5
 	clear(p[fileHeaderBytes:])
 	p[fileHeaderBytes] = tableLeaf
-	binary.BigEndian.PutUint16(p[fileHeaderBytes+contentStartOffset:], uint16(p.countUsableBytes()))
+	binary.BigEndian.PutUint16(p[fileHeaderBytes+contentStartOffset:], uint16(p.CountUsableBytes()))
 }
 
-func (p *Page) countUsableBytes() int { return pagestore.PageSize - int(p[reservedBytesOffset]) }
+// CountUsableBytes returns the size of each page without its reserved bytes. p must be page 0.
+func (p *Page) CountUsableBytes() int { return pagestore.PageSize - int(p[reservedBytesOffset]) }
 
 // File is a database whose header has been read.
 type File struct {
