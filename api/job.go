@@ -15,6 +15,7 @@ const (
 	JobSchemaChange JobKind = "schema change"
 	JobBatched      JobKind = "batched"
 	JobVacuum       JobKind = "vacuum"
+	JobLoad         JobKind = "load"
 	// JobCleanup frees the pages that another job has left. It cannot be canceled.
 	JobCleanup JobKind = "cleanup"
 )

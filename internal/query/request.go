@@ -48,6 +48,8 @@ type Statement struct {
 	// set it from scan.Classify.
 	Analysis Analysis
 	Counters Counters
+	// Load is no part of the identity. It needs cluster version 6.
+	Load Load
 
 	// Settings is nil for DefaultDatabase. Otherwise SQL is one statement in PostgreSQL's dialect, as the client
 	// wrote it, and the fields below apply. Each parameter is then input for its type: TEXT is the type's text

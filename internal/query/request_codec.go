@@ -72,7 +72,7 @@ func readAliasedString(reader *codec.Reader) string { return codec.AliasString(r
 // RemoveTranslations returns statements as they identify a request. It does not modify its argument.
 func RemoveTranslations(statements []Statement) []Statement {
 	if !slices.ContainsFunc(statements, func(statement Statement) bool {
-		return statement.Precondition != "" || statement.Source != "" || statement.HasOptions() || statement.IsPostgres()
+		return statement.Precondition != "" || statement.Source != "" || statement.HasOptions() || statement.IsPostgres() || statement.Load.Action != LoadNone
 	}) {
 		return statements
 	}
@@ -92,12 +92,16 @@ func RemoveTranslations(statements []Statement) []Statement {
 	return statements
 }
 
-// AppendStatement appends the encoding of statement. The fields of a PostgreSQL database, the options, Source,
+// AppendStatement appends the encoding of statement. Load, the fields of a PostgreSQL database, the options, Source,
 // Precondition and DeniesSchemaChange each start with an impossible name count before the real one, so a release that
 // does not know them refuses the statement.
 func AppendStatement(buffer []byte, statement *Statement) []byte {
 	buffer = codec.AppendString(buffer, statement.SQL)
 	buffer = AppendValues(buffer, statement.Parameters)
+	if load := &statement.Load; load.Action != LoadNone {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(len(statement.Parameters))+6), uint64(load.Action))
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, load.ID), load.Payload)
+	}
 	if statement.IsPostgres() {
 		buffer = appendPostgresFields(codec.AppendUint(buffer, uint64(len(statement.Parameters))+5), statement)
 	}
@@ -133,6 +137,10 @@ func ReadStatement(reader *codec.Reader, statement *Statement) {
 	statement.LockTimeout = 0
 	statement.Settings, statement.ParameterTypes, statement.SessionID, statement.Sequences = nil, statement.ParameterTypes[:0], 0, nil
 	statement.TransactionTime, statement.StatementTime, statement.ColumnSignature = 0, 0, 0
+	if statement.Load = (Load{}); nameCount == uint64(len(statement.Parameters))+6 {
+		statement.Load = Load{Action: LoadAction(reader.ReadUint()), ID: reader.ReadUint(), Payload: reader.ReadBytes()}
+		nameCount = reader.ReadUint()
+	}
 	if nameCount == uint64(len(statement.Parameters))+5 {
 		readPostgresFields(reader, statement)
 		nameCount = reader.ReadUint()

@@ -10,12 +10,12 @@ import (
 )
 
 var errNeedsRelease060 = query.NewError(query.ClassInvalid,
-	"not executed: PostgreSQL databases need cluster version 6, which begins once every member runs release 0.6.0 or later")
+	"not executed: PostgreSQL databases and bulk loads need cluster version 6, which begins once every member runs release 0.6.0 or later")
 
 // exceedsClusterVersion reports whether statement is one that a member of release 0.5.0 could neither decode nor replay.
 // The local version can lag.
 func (r *Router) exceedsClusterVersion(statement *query.Statement) bool {
-	return statement.IsPostgres() && r.Machine.GetClusterVersion() < changeset.Format060
+	return (statement.IsPostgres() || statement.Load.Action != query.LoadNone) && r.Machine.GetClusterVersion() < changeset.Format060
 }
 
 func (r *Router) requestExceedsClusterVersion(request *query.Request) bool {

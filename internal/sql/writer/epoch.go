@@ -60,6 +60,8 @@ type StepReport struct {
 	ExecutionTime time.Duration
 	// CommandCount counts the attempts at clients' commands since Writer.Start.
 	CommandCount uint64
+	// IdleTime is how long the executor has waited for work since Writer.Start.
+	IdleTime time.Duration
 }
 
 // RunStep calls run on the executor, between two writes, and returns once its changes have committed.
@@ -72,7 +74,7 @@ func (e *Epoch) RunStep(run func(*Head) error) (report StepReport, runError, com
 		}
 		startTime := time.Now()
 		runError = run(&Head{current})
-		report.ExecutionTime, report.CommandCount = time.Since(startTime), current.commandCount
+		report.ExecutionTime, report.CommandCount, report.IdleTime = time.Since(startTime), current.commandCount, current.idleTime
 		_, storeFailure := splitError(runError)
 		return storeFailure
 	}})

@@ -58,8 +58,10 @@ type executor struct {
 	*Writer
 	batches chan *Batch
 	done    chan struct{}
-	failure error
-	polling scheduler.PollingLoop
+	// idleTime is StepReport.IdleTime.
+	idleTime time.Duration
+	failure  error
+	polling  scheduler.PollingLoop
 
 	isStopping, isWaitingForRoom atomic.Bool
 	unfinishedCount              atomic.Int32
@@ -176,8 +178,10 @@ func (e *executor) waitForWork() {
 	hasUnsealed := e.countUnsealed() > 0
 	e.isWaitingForRoom.Store(hasUnsealed)
 	if !hasUnsealed || e.prepareToWaitForRoom() {
+		startTime := timeutil.ReadMonotonicClock()
 		e.polling.PollUntil(func() bool { return len(e.queue.signal) > 0 })
 		<-e.queue.signal
+		e.idleTime += timeutil.ReadMonotonicClock() - startTime
 	}
 	e.isWaitingForRoom.Store(false)
 }
