@@ -69,15 +69,23 @@ type nodeImage struct {
 
 type churn struct {
 	*session
-	random   *rand.Rand
-	images   []nodeImage // Oldest first.
-	removals errgroup.Group
+	random    *rand.Rand
+	images    []nodeImage // Oldest first.
+	removals  errgroup.Group
+	loadEnded chan struct{}
 }
 
 func newChurn(s *session) *churn {
-	c := &churn{session: s, random: rand.New(rand.NewPCG(s.options.Seed, 1))}
-	s.closers = append(s.closers, c.removals.Wait)
+	c := &churn{session: s, random: rand.New(rand.NewPCG(s.options.Seed, 1)), loadEnded: make(chan struct{})}
+	s.closers = append(s.closers, func() error {
+		close(c.loadEnded)
+		return c.removals.Wait()
+	})
 	return c
+}
+
+func (c *churn) startRemoval(image *localcluster.Image) {
+	c.removals.Go(func() error { return removeImageInSteps(image, c.loadEnded) })
 }
 
 // runChurn replaces one node per interval. Like a rollout that waits for readiness, it delays a
@@ -113,14 +121,14 @@ func (c *churn) replaceTarget(ctx context.Context, fault fault, targetsLeader bo
 		c.images = append(c.images, nodeImage{target, previousDisk})
 		c.trimImages(maximumImageCount)
 	} else {
-		c.removals.Go(previousDisk.Remove)
+		c.startRemoval(previousDisk)
 	}
 	return err
 }
 
 func (c *churn) trimImages(keepCount int) {
 	for ; len(c.images) > keepCount; c.images = c.images[1:] {
-		c.removals.Go(c.images[0].image.Remove)
+		c.startRemoval(c.images[0].image)
 	}
 }
 
