@@ -13,6 +13,9 @@ import (
 // chunkSize is the spacing of the sparse index. Its 16 bytes per chunk are 0.05% of the log.
 const chunkSize = 32 << 10
 
+// readStepSize is the most that a read puts in the device's queue, where each fdatasync waits for it.
+const readStepSize = 128 << 10
+
 // segment describes the complete groups in one file.
 type segment struct {
 	number uint64
@@ -62,8 +65,13 @@ func (d directory) readRange(number uint64, offset, end int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, end-offset)
-	length, err := file.ReadAt(data, offset)
+	file.AdviseRandomReads()
+	data, length := make([]byte, end-offset), 0
+	for err == nil && length < len(data) {
+		var byteCount int
+		byteCount, err = file.ReadAt(data[length:min(length+readStepSize, len(data))], offset+int64(length))
+		length += byteCount
+	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
