@@ -14,6 +14,7 @@ import (
 	"quorate/api"
 	"quorate/internal/platform/codec"
 	"quorate/internal/platform/descriptor"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/protocol/console"
 	"quorate/internal/service"
 )
@@ -87,8 +88,11 @@ func (s *Server) buildRoutes() map[string][]route {
 	return routesByPath
 }
 
+// adaptHandler is for handlers that take milliseconds, such as that of the metrics. A follower may have only one
+// worker, and a scraper reaches all followers at once, so keeping the worker would delay every quorum.
 func adaptHandler(handle fasthttp.RequestHandler) handler {
 	return func(request *fasthttp.RequestCtx, _ api.Role) error {
+		scheduler.ReleaseWorker()
 		handle(request)
 		return nil
 	}
