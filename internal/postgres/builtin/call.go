@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/codec"
+	"quorate/internal/postgres/jsonpath"
 	"quorate/internal/postgres/template"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -28,6 +29,8 @@ type Call struct {
 	FillRandom func(destination []byte)
 	// Sleep ends early with an error if the statement is interrupted.
 	Sleep func(time.Duration) error
+	// Poll returns an error if the statement is interrupted. It may be nil.
+	Poll func() error
 
 	buffer []byte
 	// ranges holds space for the operands of an operator on ranges.
@@ -36,6 +39,7 @@ type Call struct {
 	uuidCount uint64
 	// These arguments are usually the same in every row.
 	lastZone           lastArgument[offsetRule]
+	lastPath           lastArgument[*jsonpath.Path]
 	lastTimeTemplate   lastArgument[template.TimeTemplate]
 	lastNumberTemplate lastArgument[*template.NumberTemplate]
 }
@@ -59,6 +63,14 @@ func (l *lastArgument[T]) load(text string, parse func(string) (T, error)) (_ T,
 // StartStatement sets the environment, and clears what an earlier statement left.
 func (c *Call) StartStatement(environment *Environment) {
 	c.Environment, c.uuidCount, c.lastZone.isSet = environment, 0, false
+}
+
+// checkProgress lets the timeouts of the statement end a function whose work its arguments do not bound.
+func (c *Call) checkProgress(heldBytes int) error {
+	if err := types.CheckSize(heldBytes); err != nil || c.Poll == nil {
+		return err
+	}
+	return c.Poll()
 }
 
 // maxRetainedBufferBytes bounds the memory that a Call keeps between statements.
@@ -169,7 +181,7 @@ func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := &Call{Environment: c.Environment, FillRandom: c.FillRandom} // Other calls run between its rows.
+	own := &Call{Environment: c.Environment, FillRandom: c.FillRandom, Poll: c.Poll} // Other calls run between its rows.
 	if arguments = arguments[1:]; f.NeedsTypes {
 		if arguments, err = own.loadTypes(arguments); err != nil {
 			return nil, err

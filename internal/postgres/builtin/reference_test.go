@@ -188,6 +188,11 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 		if text == "" || r.random.IntN(3) > 0 {
 			text = candidates[r.random.IntN(len(candidates))]
 		}
+		if t == types.JSONPath {
+			text = generateSample(r.random, t)
+		} else if strings.HasPrefix(f.Name, "jsonb_path") && index == 2 && r.random.IntN(10) > 0 {
+			text = `{"a": "a"}`
+		}
 		if *mutatesArguments && r.random.IntN(2) == 0 {
 			text = mutateSample(r.random, text)
 		}

@@ -38,7 +38,7 @@ var samples = map[string]string{
 	"interval": "0|1 day|24 hours|-1 day|1 mon|30 days|1 year 2 mons 3 days 04:05:06.789|-1 year -2 mons +3 days -04:05:06|1 mon -1 hour|15 min|1.5 sec|-0.5 sec|1.5 years|1.75 mons|" +
 		"2.5 weeks|36 hours|400 days|1234 years 5 mons|-7 mons|P1Y2M3DT4H5M6.5S|P0001-02-03T04:05:06|PT-1.5H|P2W|P00010203T040506|@ 1 hour ago|1-2|-1-2 3 4:05:06|3 4:05|1:30.5|5|1 day 1 day|1 ms 1.5 s|" +
 		"1h30m|1 century 2 decades|178956970 years|2147483648 days|2562047788:00:54.775807|infinity|-infinity|day|1 quarter|5:30|-08:00",
-	"json": jsonSamples + `|"\u0000"|"\ud800"|1e999999`, "jsonb": jsonSamples + `|"\u0000"|"\ud800"|[1,]|{"a"}|01|1.|nul|"a|[] x|`,
+	"json": jsonSamples + `|"\u0000"|"\ud800"|1e999999`, "jsonb": jsonSamples + `|["2024-02-29", "2024-03-10T02:30:00", "2024-02-29 23:00:00.5-05:30", "2023-02-29", "1.5", "yes", "12", 1e10, 2.5]|"\u0000"|"\ud800"|[1,]|{"a"}|01|1.|nul|"a|[] x|`,
 	"_int4":    "{}|{1}|{1,2,3}|{3,1,2,1}|{2,NULL}|{NULL}|{{1,2},{3,4}}|{{4,3},{2,1}}|{2,2}|[0:2]={1,2,3}|[2][-1:0]={{1,2},{3,4}}|{{}}| { 1 , 2 } |{1,{2}}|{{1},2}|{{1},{2,3}}|{1,}|{1|1|[1:2]={1}|[2:1]={}|{x}",
 	"_text":    `{}|{a}|{b}|{a,b}|{a,0}|{b,-1}|{0}|{1,a}|{b,c}|{5}|{-9}|{a,NULL}|{"NULL","",a b," x "}|{"q\"\\",\ a\ ,nu\ll}|{{a,1},{b,2}}|{"a"b}|{a"b"}|{"a" "b"}`,
 	"_numeric": "{}|{1.0,2.50}|{1,2.5}|{NaN,NULL}", "_float8": "{}|{0.25,0.5,1}|{0,NULL}|{NaN,-0}", "_interval": `{"1 day"}|{24:00:00}`,
@@ -51,7 +51,9 @@ var samples = map[string]string{
 	"_int4range":     `{}|{"[1,3)","[2,5)",empty,"[7,8]"}|{NULL}|{{empty}}`,
 	"citext":         "|a|A|abc|ABC|aBc |[|_|Hello World|héllo|É|%B%|L+|(B)|.",
 	"hstore":         `|a=>1|a=>2, b=>NULL| "a" => "NULL" , ab=>"q\"\\",|b=>x,a=>1,b=>y|""=>""|a\ b=>c\,d|a=>|a=1|=>1|a=>1 b=>2|a=>,|"a=>1|a=>=1|a=>1,,b=>2|a=>nu\ll|b=>null,c=>0`,
-	"int2vector":     "1|1 2 3", "oidvector": "23|23 25",
+	"jsonpath": `$|strict $.a|lax $."b"[last]|$.* ? (@ > 1 && !(@ == "a"))|$.**{1 to last}|(1 + 2) * -$[0 to 1, 3]|$.a.type()|$a|1.e1|.5|0x1F|1.a|00|"\u0041\x42\n"|$ /* c */ .a|` +
+		`$ like_regex "a" flag "qi"|$ like_regex "(" |$ starts with "a"|(($ == 1)) is unknown|exists($.a)|@|last|$.decimal(5, -1)|$.|$ ? (1)|$[|1 == 1 == 1|$.a b|`,
+	"int2vector": "1|1 2 3", "oidvector": "23|23 25",
 }
 
 const jsonSamples = `null|true|false|0|1|1.0|-1.50|1e3|3000000000|"a"|""|"é\n\u00e9\ud83d\ude00\/\u0001"|[]|{}|[1,2,3]|[1, "a", null, [2], {"a":1}]|["a","b"]|[[1,2]]|[2]|{"a":1}|{"a":1.0}|` +
@@ -141,6 +143,8 @@ func generateSample(random *rand.Rand, t *types.Type) string {
 		return sign + strconv.FormatFloat(random.Float64()*math.Pow10(random.IntN(30)-8), 'g', 1+random.IntN(17), 64)
 	case types.Date, types.Timestamp, types.Timestamptz:
 		return fmt.Sprintf("%d-%02d-%02d %02d:%02d:%02d.%s", 1890+random.IntN(170), 1+random.IntN(12), 1+random.IntN(28), random.IntN(24), random.IntN(60), random.IntN(60), generateDigits(6))
+	case types.JSONPath:
+		return []string{"", "strict "}[random.IntN(2)] + generatePath(random, []string{"$", "PREDICATE"}[random.IntN(4)/3], "$", 2)
 	case types.Interval:
 		return fmt.Sprintf("%d mons %d days %s%s.%s secs", random.IntN(60)-20, random.IntN(100)-30, sign, generateDigits(7), generateDigits(6))
 	}
@@ -176,4 +180,40 @@ func mutateSample(random *rand.Rand, text string) string {
 		inserted = string(alphabet[random.IntN(len(alphabet))])
 	}
 	return string(characters[:index]) + inserted + string(characters[min(index+random.IntN(2), len(characters)):])
+}
+
+// generatePath returns a random predicate if start is "PREDICATE", and else a random chain of accessors from start.
+func generatePath(random *rand.Rand, start, current string, depth int) string {
+	choose := func(items string) string { return strings.Split(items, ";")[random.IntN(strings.Count(items, ";")+1)] }
+	generateValue := func() string {
+		return generatePath(random, choose(strings.Repeat(current+";", 4)+`$;1;2.5;"a";null;true;$a`), current, depth-1)
+	}
+	if start == "PREDICATE" {
+		switch choice := random.IntN(9); {
+		case choice < 2 && depth > 0:
+			left, right := generatePath(random, start, current, depth-1), generatePath(random, start, current, depth-1)
+			return choose("(" + left + " && " + right + ");" + left + " || " + right + ";!(" + left + ");(" + left + ") is unknown")
+		case choice < 3:
+			return "exists(" + generateValue() + ")"
+		case choice < 4:
+			return generateValue() + choose(` starts with "a"; starts with $a; like_regex "^[a-c]"; like_regex "A." flag "is"`)
+		}
+		return generateValue() + choose(" == ; != ; < ; <= ; > ; >= ") + generateValue()
+	}
+	path := start
+	if depth > 0 && random.IntN(6) == 0 {
+		path = choose("(" + generateValue() + choose(" + ; - ; * ; / ; % ") + generateValue() + ");(-" + generateValue() + ")")
+	}
+	for range random.IntN(max(depth, 0) + 2) {
+		switch choice := random.IntN(8); {
+		case choice < 2 && depth > 0:
+			path += " ? (" + generatePath(random, "PREDICATE", "@", depth-1) + ")"
+		case choice < 4:
+			path += " ." + choose("type();size();abs();floor();ceiling();double();integer();bigint();number();boolean();string();decimal(3,1);"+
+				"keyvalue();keyvalue().key;datetime();date();timestamp();timestamp_tz()")
+		default:
+			path += choose(" .a; .b; .c; .*;[*];[*];[0];[last];[1 to last, 0];[last - 1]; .**; .**{1}; .**{last}")
+		}
+	}
+	return path
 }

@@ -251,6 +251,7 @@ func (t *table) implementAll() {
 	t.addJSONBuilders()
 	t.addJSONEditing()
 	t.addNetworkFunctions()
+	t.addJSONPaths()
 	t.addRangeFunctions()
 	t.addHstoreFunctions()
 	t.addCitextFunctions()

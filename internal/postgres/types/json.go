@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"quorate/internal/postgres/jsonb"
+	"quorate/internal/postgres/jsonpath"
 	"quorate/internal/query"
 )
 
@@ -43,5 +44,33 @@ func parseJSONBText(_ *Context, _ *Type, input []byte) (Value, error) {
 
 func appendJSONBText(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
 	output = jsonb.Document(value.Bytes()).AppendText(output)
+	return output, checkOutputSize(output)
+}
+
+// A jsonpath is stored as the text of its input, because PostgreSQL's format omits parentheses that matter.
+var jsonpathCodec = &codec{
+	parseText: parseJSONPathText, appendText: appendJSONPathText,
+	parseBinary: func(c *Context, t *Type, input []byte) (Value, error) {
+		if len(input) == 0 || input[0] != jsonbVersion {
+			return Value{}, newBinaryError(t)
+		}
+		return t.ParseText(c, input[1:])
+	},
+	appendBinary: func(c *Context, t *Type, output []byte, value Value) ([]byte, error) {
+		return appendJSONPathText(c, t, append(output, jsonbVersion), value)
+	},
+}
+
+func parseJSONPathText(_ *Context, _ *Type, input []byte) (Value, error) {
+	_, err := jsonpath.Parse(string(input))
+	return query.NewTextBytes(input), err
+}
+
+func appendJSONPathText(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
+	path, err := jsonpath.Parse(string(value.Bytes()))
+	if err != nil {
+		return output, err
+	}
+	output = path.AppendText(output)
 	return output, checkOutputSize(output)
 }

@@ -54,6 +54,7 @@ var (
 	UUID         = declareType(2950)
 	Regconfig    = declareType(3734)
 	JSONB        = declareType(3802)
+	JSONPath     = declareType(4072)
 	Regnamespace = declareType(4089)
 	Regrole      = declareType(4096)
 	Regcollation = declareType(4191)

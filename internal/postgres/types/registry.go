@@ -83,6 +83,7 @@ func implementTypes() {
 	implement(intervalCodec, query.KindText, CollationInterval, Interval)
 	implement(jsonCodec, query.KindText, CollationBinary, JSON)
 	implement(jsonbCodec, query.KindText, CollationJSONB, JSONB)
+	implement(jsonpathCodec, query.KindText, CollationBinary, JSONPath)
 	implement(recordCodec, query.KindText, CollationRecord, Record)
 	implement(vectorCodec, query.KindText, CollationArray, Int2Vector, OIDVector)
 	implement(tidCodec, query.KindInteger, CollationBinary, TID)

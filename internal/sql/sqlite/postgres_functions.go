@@ -77,6 +77,7 @@ func (c *Conn) registerPostgresFunctions() (code int32) {
 	const flagInnocuous, flagDeterministic, anyArgumentCount = 0x200000, 0x800, -1
 	c.SetEnvironment(nil)
 	c.functions.postgres.call.FillRandom, c.functions.postgres.call.Sleep = c.config.Host.FillRandom, c.sleep
+	c.functions.postgres.call.Poll = c.pollFromFunction
 	register := func(name string, create func(handle, name, argumentCount, flags, userData int32) int32, flags, userData int32) {
 		address := c.copyString(name)
 		code = max(code, create(c.handle, address, anyArgumentCount, flagInnocuous|flags, userData))
@@ -102,6 +103,13 @@ func (c *Conn) sleep(duration time.Duration) error {
 		}
 	}
 	return nil
+}
+
+func (c *Conn) pollFromFunction() error {
+	c.revocation.suspend()
+	defer c.revocation.resume()
+	c.recordProgress(stepsPerPoll)
+	return c.meter.interruption
 }
 
 // The layout of a sqlite3_value. Using it directly saves up to three calls for an argument, and an allocation for a result.
