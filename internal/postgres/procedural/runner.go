@@ -171,15 +171,8 @@ func (r *Runner) RunAction(plan *lower.Plan, index int, inputs *lower.Inputs) (c
 	case *lower.RoutineCall:
 		arguments, _ := types.CutRow(nil, inputs.Buffers[action.ArgumentStep])
 		inputs.Buffers[index], err = r.callFunction(action.Routine, arguments)
-	case *lower.RowCount:
-		var row []query.Value
-		for rest := inputs.Buffers[action.Step]; len(rest) > 0; changedRowCount++ {
-			row, rest = types.CutRow(row[:0], rest)
-		}
-	case *lower.RowWrite:
-		w := &rowWriter{Runner: r, RowWrite: action, inputs: inputs}
-		err = w.writeRows()
-		inputs.Buffers[index], changedRowCount = w.output, w.rowCount
+	default:
+		return r.RunWriteAction(action, index, inputs)
 	}
 	return changedRowCount, err
 }

@@ -106,7 +106,7 @@ func isDefinition(node *ast.Node) bool {
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_SelectStmt:
 		return statement.SelectStmt.IntoClause != nil
-	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt:
+	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt:
 		return false
 	}
 	return true
