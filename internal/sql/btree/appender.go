@@ -47,6 +47,9 @@ func (t Tree) NewAppender() (*Appender, error) {
 	return a, nil
 }
 
+// LastRowid returns the highest rowid of a table, or 0 if it is empty.
+func (a *Appender) LastRowid() int64 { return a.lastRowid }
+
 // Append adds a row to a table, or to an index an entry that sorts after all others. An index ignores rowid.
 func (a *Appender) Append(rowid int64, record []byte) (err error) {
 	leaf := a.levels[0]

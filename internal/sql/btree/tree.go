@@ -27,19 +27,6 @@ type Tree struct {
 
 func (t Tree) getUsableBytes() int { return t.File.Header.CountUsableBytes() }
 
-// Create allocates an empty tree, of an index if isIndex is set and otherwise of a table with a rowid.
-func Create(file *fileformat.File, store Store, isIndex bool) (tree Tree, err error) {
-	tree = Tree{File: file, Store: store}
-	if tree.Root, err = store.AllocatePage(); err != nil {
-		return tree, err
-	}
-	var builder pageBuilder
-	if builder.reset(tableLeaf, tree.getUsableBytes()); isIndex {
-		builder.kind = indexLeaf
-	}
-	return tree, store.WritePage(tree.Root, builder.completePage(0))
-}
-
 // readPage takes the number of the page's ancestors as depth, to end a cycle.
 func (t Tree) readPage(number uint32, depth int) (*storedPage, error) {
 	page := &storedPage{number: number, usableBytes: t.getUsableBytes()}

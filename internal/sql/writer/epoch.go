@@ -84,3 +84,9 @@ func (e *Epoch) RunStep(run func(*Head) error) (report StepReport, runError, com
 	report.Index = result.Index
 	return report, runError, nil
 }
+
+// SealObserver stores, in each batch, what jobs need to know about its writes.
+type SealObserver interface {
+	// BeforeSeal follows Epoch.BeforeSeal. Its error ends the executor.
+	BeforeSeal(*Head) error
+}
