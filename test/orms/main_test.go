@@ -1,4 +1,4 @@
-// Package orms tests libSQL's protocol on real clusters, directly and through ORMs and migration tools.
+// Package orms tests ORMs and migration tools on real clusters, through libSQL's protocol and in PostgreSQL databases.
 package orms
 
 import (
