@@ -22,6 +22,8 @@ const (
 type copyState struct {
 	columnCount int
 	chunk       []byte
+	// load is set for a COPY whose rows are staged.
+	load query.Load
 	// earlierRowCount is the number of rows in the earlier chunks.
 	earlierRowCount int64
 	hasEarlierChunk bool
