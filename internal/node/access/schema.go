@@ -101,6 +101,27 @@ func (r *failureRecorder) EndStatement(outcome query.Outcome) error {
 	return r.ResultWriter.EndStatement(outcome)
 }
 
+// Query implements service.Database.
+func (n *Node) Query(ctx context.Context, request *query.Request, results query.ResultWriter) error {
+	for index := range request.Statements {
+		applyRole(ctx, &request.Statements[index])
+	}
+	return n.Node.Query(ctx, request, results)
+}
+
+// Describe implements service.Database.
+func (n *Node) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
+	return n.Node.Describe(ctx, applyRole(ctx, statement))
+}
+
+// applyRole precedes a read. A PostgreSQL database derives from DeniesSchemaChange whether the user is a superuser.
+func applyRole(ctx context.Context, statement *query.Statement) *query.Statement {
+	if statement.IsPostgres() {
+		statement.DeniesSchemaChange = !mayChangeSchema(service.GetClient(ctx).Role)
+	}
+	return statement
+}
+
 // Execute implements service.Database.
 func (n *Node) Execute(ctx context.Context, request *query.Request, results query.ResultWriter) (uint64, error) {
 	var changes []schemaChange
@@ -178,6 +199,10 @@ func (t *transaction) Run(ctx context.Context, statement *query.Statement, resul
 		}
 	}
 	return err
+}
+
+func (t *transaction) Describe(ctx context.Context, statement *query.Statement) (*query.Description, error) {
+	return t.Transaction.Describe(ctx, applyRole(ctx, statement))
 }
 
 func (t *transaction) Commit(ctx context.Context, idempotencyKey string) error {

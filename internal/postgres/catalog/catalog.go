@@ -13,6 +13,7 @@ type Catalog struct {
 	Version uint64
 	// NextStorage is greater than every storage and every OID of a database that was ever assigned.
 	NextStorage OID
+	Roles       Roles
 
 	databases map[OID]*Database
 }
@@ -55,7 +56,7 @@ type Editor struct {
 // Edit returns an Editor that starts from c.
 func (c *Catalog) Edit() *Editor {
 	// The version is positive as a SQLite integer, and differs from that of the database in Initial.
-	next := &Catalog{Version: 2 + rand.Uint64N(1<<62), NextStorage: c.NextStorage, databases: maps.Clone(c.databases)}
+	next := &Catalog{Version: 2 + rand.Uint64N(1<<62), NextStorage: c.NextStorage, Roles: c.Roles, databases: maps.Clone(c.databases)}
 	e := &Editor{Catalog: next, changedKeys: map[RowKey]bool{}}
 	for oid := range c.databases {
 		if c.Version == 0 { // Nothing is stored yet.
@@ -95,7 +96,10 @@ func (e *Editor) CreateDatabase(name string) *Database {
 func (e *Editor) addDatabase(header Header) *Database {
 	database := newDatabase(header)
 	database.Version, e.databases[database.OID], e.changedKeys[RowKey{Database: database.OID}] = e.Version, database, true
-	e.PutObject(database.OID, &Schema{Header{OID: PublicSchemaOID, Name: "public", Comment: "standard public schema"}})
+	e.PutObject(database.OID, &Schema{Header: Header{
+		OID: PublicSchemaOID, Name: "public", Comment: "standard public schema", OwnerRole: DatabaseOwnerOID,
+		ACL: ClassSchema.NewDefaultACL(DatabaseOwnerOID).Add(Grant{Grantee: PublicRoleOID, Privileges: PrivilegeUsage}),
+	}})
 	return database
 }
 

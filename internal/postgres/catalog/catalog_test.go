@@ -58,10 +58,10 @@ func TestEditorLeavesThePreviousCatalogUnchanged(t *testing.T) {
 	second.PutObject(before.OID, renamed)
 
 	path := []string{"missing", "public"}
-	if scope := before.NewScope(path); scope.ResolveRelation("", "orders") != table || len(scope.ListIndexes(table.OID)) != 1 {
+	if scope := (Scope{Database: before}).NewScope(path); scope.ResolveRelation("", "orders") != table || len(scope.ListIndexes(table.OID)) != 1 {
 		t.Error("the previous catalog lost the table or its index")
 	}
-	after := second.FindDatabase("shop").NewScope(path)
+	after := (Scope{Database: second.FindDatabase("shop")}).NewScope(path)
 	if after.ResolveRelation("", "orders") != nil || after.ResolveRelation("public", "sales") != renamed || len(after.ListIndexes(table.OID)) != 0 {
 		t.Error("the next catalog lacks the rename or the deletion")
 	}

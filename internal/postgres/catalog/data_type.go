@@ -79,6 +79,9 @@ func (d *Database) FindDataType(schema OID, name string) *types.Type {
 	if builtIn := types.FindByName(name); builtIn != nil && schema == SystemSchemaOID {
 		return builtIn
 	}
+	if dataType, extension := d.FindExtensionType(name); dataType != nil && extension.Schema == schema {
+		return dataType
+	}
 	if userType := d.FindType(schema, name); userType != nil {
 		return d.GetType(userType.OID)
 	}

@@ -16,6 +16,8 @@ type Database struct {
 	Version uint64 `json:"-"`
 	// NextOID is greater than the OID of every object that the database has had.
 	NextOID OID `json:"next_oid"`
+	// DefaultPrivileges is shared between versions.
+	DefaultPrivileges []DefaultPrivileges `json:"default_privileges,omitempty"`
 
 	objects map[OID]Object
 	names   map[objectName]Object
@@ -30,8 +32,12 @@ type Database struct {
 	// tablesByConstraint holds, sorted, the tables that have a constraint of each name. The slices are shared too.
 	tablesByConstraint map[string][]OID
 	schemaOIDs         []OID
+	// temporarySchemas is keyed by Schema.SessionID.
+	temporarySchemas map[uint64]OID
+	// temporaryRoutines is set only by WithTemporaryRoutines.
+	temporaryRoutines []*Routine
 	// dataTypes caches GetType once isSealed is set, which ends all changes.
-	dataTypes sync.Map
+	dataTypes *sync.Map
 	isSealed  bool
 }
 
@@ -69,6 +75,9 @@ func getObjectName(object Object) objectName {
 }
 
 func listSecondaryOIDs(object Object) []OID {
+	if extension, isExtension := object.(*Extension); isExtension {
+		return extension.ListTypeOIDs()
+	}
 	var oids []OID
 	switch object := object.(type) {
 	case *Relation:
@@ -92,6 +101,7 @@ func newDatabase(header Header) *Database {
 	return &Database{
 		Header: header, objects: map[OID]Object{}, names: map[objectName]Object{}, dependents: map[OID][]OID{}, owners: map[OID]OID{},
 		storages: map[OID]OID{}, tablesByConstraint: map[string][]OID{}, NextOID: FirstUserOID, routines: map[string][]*Routine{},
+		temporarySchemas: map[uint64]OID{}, dataTypes: &sync.Map{},
 	}
 }
 
@@ -99,7 +109,7 @@ func (d *Database) clone() *Database {
 	return &Database{
 		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
 		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs,
-		routines: maps.Clone(d.routines),
+		routines: maps.Clone(d.routines), DefaultPrivileges: d.DefaultPrivileges, temporarySchemas: maps.Clone(d.temporarySchemas), dataTypes: &sync.Map{},
 	}
 }
 
@@ -141,9 +151,17 @@ func (d *Database) updateLists(object Object, update func([]OID, OID) []OID) {
 	for _, referenced := range listReferencedOIDs(object) {
 		updateList(d.dependents, referenced, oid, update)
 	}
+	if d.IsTemporary(object) {
+		updateList(d.dependents, object.GetHeader().Schema, oid, update)
+	}
 	switch object := object.(type) {
 	case *Schema:
-		d.schemaOIDs = update(d.schemaOIDs, oid)
+		if d.schemaOIDs = update(d.schemaOIDs, oid); d.objects[oid] == nil {
+			delete(d.temporarySchemas, object.SessionID)
+			delete(d.dependents, oid)
+		} else if object.SessionID != 0 {
+			d.temporarySchemas[object.SessionID] = oid
+		}
 	case *Relation:
 		for _, constraint := range object.Constraints {
 			updateList(d.tablesByConstraint, constraint.Name, oid, update)
@@ -186,8 +204,8 @@ var system = newDatabase(Header{})
 
 func init() {
 	RegisterSystemObjects(
-		&Schema{Header{OID: SystemSchemaOID, Name: "pg_catalog", Comment: "system catalog schema"}},
-		&Schema{Header{OID: InformationSchemaOID, Name: "information_schema"}})
+		&Schema{Header: Header{OID: SystemSchemaOID, Name: "pg_catalog", Comment: "system catalog schema"}},
+		&Schema{Header: Header{OID: InformationSchemaOID, Name: "information_schema"}})
 }
 
 // RegisterSystemObjects adds objects to every database. Only the init function of a package may call it.
@@ -198,7 +216,12 @@ func RegisterSystemObjects(objects ...Object) {
 }
 
 // FindObject returns the object with the given OID, or nil.
-func (d *Database) FindObject(oid OID) Object { return cmp.Or(d.objects[oid], system.objects[oid]) }
+func (d *Database) FindObject(oid OID) Object {
+	if oid >= TemporaryRoutineSchemaOID {
+		return d.findTemporaryObject(oid)
+	}
+	return cmp.Or(d.objects[oid], system.objects[oid])
+}
 
 // FindStorage returns the relation with the given storage, or nil.
 func (d *Database) FindStorage(storage OID) *Relation {
@@ -276,7 +299,8 @@ func (d *Database) ListTablesWithConstraint(name string) (tables []*Relation) {
 // ListUserObjects yields the objects that are not the system's, in no order.
 func (d *Database) ListUserObjects() iter.Seq[Object] { return maps.Values(d.objects) }
 
-// ListDependents returns the other objects that reference oid, sorted by OID. It omits the members of a schema.
+// ListDependents returns the other objects that reference oid, sorted by OID. It omits the members of a schema
+// that is not temporary.
 func (d *Database) ListDependents(oid OID) []Object {
 	objects := make([]Object, len(d.dependents[oid]))
 	for index, dependent := range d.dependents[oid] {

@@ -34,6 +34,9 @@ type Header struct {
 	// Schema is 0 for a schema or a database.
 	Schema  OID    `json:"schema,omitempty"`
 	Comment string `json:"comment,omitempty"`
+	// OwnerRole is 0 for OwnerOID. ACL is nil until a GRANT or a REVOKE names the object. See GetOwner and GetACL.
+	OwnerRole OID `json:"owner,omitempty"`
+	ACL       ACL `json:"acl,omitzero"`
 	// version is the Row.Version of the object.
 	version uint64
 }
@@ -49,7 +52,11 @@ type Reference struct {
 }
 
 // Schema is a namespace of relations and types.
-type Schema struct{ Header }
+type Schema struct {
+	Header
+	// SessionID is 0 unless the schema holds the temporary objects of that session.
+	SessionID uint64 `json:"session_id,omitempty"`
+}
 
 // ListReferences implements Object.
 func (*Schema) ListReferences() []Reference { return nil }
@@ -109,4 +116,9 @@ type EnumLabel struct {
 }
 
 // ListReferences implements Object.
-func (t *UserType) ListReferences() []Reference { return []Reference{{OID: t.Schema}} }
+func (t *UserType) ListReferences() []Reference {
+	if t.Domain != nil && IsDroppable(t.Domain.Base) {
+		return []Reference{{OID: t.Schema}, {OID: t.Domain.Base}}
+	}
+	return []Reference{{OID: t.Schema}}
+}

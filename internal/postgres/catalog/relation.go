@@ -36,6 +36,10 @@ type Relation struct {
 	// Options holds the storage parameters as name=value. They have no effect.
 	Options []string `json:"options,omitempty"`
 
+	// IsUnlogged has no effect.
+	IsUnlogged bool `json:"is_unlogged,omitempty"`
+	// CommitAction is empty, or for a temporary table with ON COMMIT a value of the setting settings.TemporarySchema.
+	CommitAction string `json:"commit_action,omitempty"`
 	// Each of the next three fields is set for its kind only.
 	Query    *Expression `json:"query,omitempty"`
 	Index    *Index      `json:"index,omitempty"`
@@ -85,6 +89,8 @@ type Column struct {
 	// MissingValue is SQLite's literal for the rows that are older than the column. It is empty for NULL.
 	MissingValue string `json:"missing_value,omitempty"`
 	Comment      string `json:"comment,omitempty"`
+	// ACL adds to that of the relation.
+	ACL ACL `json:"acl,omitempty"`
 }
 
 // StoragePrefix and a storage OID form the SQLite name of a table or an index.
@@ -210,7 +216,7 @@ func (r *Relation) ListReferences() []Reference {
 // ListReferences returns what the type and the expressions of c use.
 func (c *Column) ListReferences() []Reference {
 	references := c.Generated.appendReferences(c.Default.appendReferences(nil))
-	if c.Type >= FirstUserOID {
+	if IsDroppable(c.Type) {
 		references = append(references, Reference{OID: c.Type})
 	}
 	return references

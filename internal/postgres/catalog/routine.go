@@ -69,7 +69,7 @@ func (r *Routine) ListOutputs() []RoutineParameter {
 func (r *Routine) ListReferences() []Reference {
 	references := []Reference{{OID: r.Schema}}
 	for _, parameter := range append(slices.Clip(r.Parameters), RoutineParameter{Type: r.Result}) {
-		if references = parameter.Default.appendReferences(references); parameter.Type >= FirstUserOID {
+		if references = parameter.Default.appendReferences(references); IsDroppable(parameter.Type) {
 			references = append(references, Reference{OID: parameter.Type})
 		}
 	}
@@ -82,6 +82,9 @@ func (d *Database) FindRoutineByOID(oid OID) *Routine { return findByOID[*Routin
 // ResolveRoutines returns the overloads of a name, in the order of their schemas. An empty schemaName selects the
 // search path.
 func (s Scope) ResolveRoutines(schemaName, name string) (routines []*Routine) {
+	if schemaName == TemporarySchemaName {
+		return slices.DeleteFunc(s.ListTemporaryRoutines(), func(routine *Routine) bool { return routine.Name != name })
+	}
 	overloads, schemas := s.routines[name], s.SearchPath
 	if schema := s.FindSchema(schemaName); len(overloads) == 0 || schemaName != "" && schema == nil {
 		return nil

@@ -7,17 +7,24 @@ type Scope struct {
 	*Database
 	// SearchPath holds the schemas of the setting search_path that exist. pg_catalog precedes them unless it is listed.
 	SearchPath []OID
+	// Actor is nil for a stored text.
+	Actor *Actor
+	// TemporarySchema is that of the session, or 0. It precedes the other schemas unless SearchPath has it.
+	TemporarySchema OID
+	// CreatesTemporary says that search_path starts with TemporarySchemaName, which need not exist yet.
+	CreatesTemporary bool
 }
 
-// NewScope returns the scope for the given elements of search_path, in which the caller has replaced $user.
-func (d *Database) NewScope(schemaNames []string) Scope {
-	scope := Scope{Database: d}
+// NewScope returns s with the given elements of search_path, in which the caller has replaced $user.
+func (s Scope) NewScope(schemaNames []string) Scope {
+	s.SearchPath, s.CreatesTemporary = nil, len(schemaNames) > 0 && schemaNames[0] == TemporarySchemaName
 	for _, name := range schemaNames {
-		if schema := d.FindSchema(name); schema != nil && !slices.Contains(scope.SearchPath, schema.OID) {
-			scope.SearchPath = append(scope.SearchPath, schema.OID)
+		if schema := s.FindSchema(name); schema != nil && !slices.Contains(s.SearchPath, schema.OID) && !s.isForeignSchema(schema) &&
+			s.Actor.HasPrivilege(schema, PrivilegeUsage) {
+			s.SearchPath = append(s.SearchPath, schema.OID)
 		}
 	}
-	return scope
+	return s
 }
 
 // GetExpressionScope returns the scope in which expression is compiled.
@@ -25,17 +32,20 @@ func (d *Database) GetExpressionScope(expression *Expression) Scope {
 	return Scope{Database: d, SearchPath: expression.SearchPath}
 }
 
-// ListSearchedSchemas returns SearchPath with the implicit pg_catalog.
+// ListSearchedSchemas returns SearchPath with the implicit schemas.
 func (s Scope) ListSearchedSchemas() []OID {
-	if slices.Contains(s.SearchPath, SystemSchemaOID) {
-		return s.SearchPath
+	schemas := s.SearchPath
+	for _, implicit := range [...]OID{SystemSchemaOID, s.TemporarySchema} {
+		if implicit != 0 && !slices.Contains(schemas, implicit) {
+			schemas = append([]OID{implicit}, schemas...)
+		}
 	}
-	return append([]OID{SystemSchemaOID}, s.SearchPath...)
+	return schemas
 }
 
 func resolveName[T any](s Scope, schemaName, name string, find func(OID, string) *T) *T {
 	if schemaName != "" {
-		if schema := s.FindSchema(schemaName); schema != nil {
+		if schema := s.FindSchema(schemaName); schema != nil && !s.isForeignSchema(schema) {
 			return find(schema.OID, name)
 		}
 		return nil

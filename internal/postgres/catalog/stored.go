@@ -10,25 +10,33 @@ import (
 
 // The SQLite tables of the catalog. Their layout is persisted.
 const (
-	// TableName has one row for the catalog, one for each database and one for each object. See Row.
+	// TableName has one row for the catalog, one for all roles, one for each database and one for each object. See Row.
 	TableName = StoragePrefix + "catalog"
 	// SequenceTableName has the state of each sequence. The values up to reserved_value may also have been
 	// returned to clients.
 	SequenceTableName = StoragePrefix + "sequences"
 
-	// CreateTablesSQL creates both tables.
+	// NotificationTableName has the recent notifications in the order of their commits, and
+	// PendingNotificationTableName those whose place in that order is not known yet.
+	NotificationTableName        = StoragePrefix + "notifications"
+	PendingNotificationTableName = StoragePrefix + "pending_notifications"
+	notificationColumns          = ` (id INTEGER PRIMARY KEY, time INTEGER NOT NULL, transaction_id INTEGER NOT NULL, database TEXT NOT NULL,
+	channel TEXT NOT NULL, payload TEXT NOT NULL, process_id INTEGER NOT NULL)`
+	// CreateTablesSQL creates all these tables.
 	CreateTablesSQL = "CREATE TABLE " + TableName + ` (database INTEGER NOT NULL, oid INTEGER NOT NULL, version INTEGER NOT NULL,
 kind TEXT NOT NULL, definition TEXT NOT NULL, UNIQUE (database, oid));
 CREATE TABLE ` + SequenceTableName + ` (storage INTEGER PRIMARY KEY, last_value INTEGER NOT NULL, is_called INTEGER NOT NULL,
-reserved_value INTEGER NOT NULL)`
+reserved_value INTEGER NOT NULL);
+CREATE TABLE ` + NotificationTableName + notificationColumns + ";\nCREATE TABLE " + PendingNotificationTableName + notificationColumns
 )
 
-// formatVersion covers the definitions, both tables and the stored forms of values.
+// formatVersion covers the definitions, the tables and the stored forms of values.
 const formatVersion = 1
 
 // The values of Row.Kind.
 const (
 	rowCatalog   = "catalog"
+	rowRoles     = "roles"
 	rowDatabase  = "database"
 	rowSchema    = "schema"
 	rowRelation  = "relation"
@@ -83,6 +91,8 @@ func (e *Editor) Finish() ([]Row, error) {
 func (e *Editor) getDefinition(key RowKey) (kind string, definition any) {
 	database := e.databases[key.Database]
 	switch {
+	case key == rolesKey:
+		return rowRoles, e.Roles.defined
 	case key.Database == 0:
 		return rowCatalog, catalogDefinition{formatVersion, e.NextStorage}
 	case database == nil:
@@ -129,6 +139,12 @@ func (d *Decoder) decodeRow(row *Row) error {
 	switch row.Kind {
 	case rowCatalog:
 		return d.decodeCatalog(row)
+	case rowRoles:
+		if d.Result.Roles.version = row.Version; d.Previous.Roles.version == row.Version {
+			d.Result.Roles = d.Previous.Roles
+			return nil
+		}
+		return json.Unmarshal(row.Definition, &d.Result.Roles.defined)
 	case rowDatabase:
 		if previous := d.Previous.databases[row.Database]; previous != nil && previous.Version == row.Version {
 			d.Result.databases[row.Database] = previous

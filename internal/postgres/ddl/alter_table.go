@@ -52,7 +52,13 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 	name := strings.TrimPrefix(action.Subtype.String(), "AT_")
 	switch action.Subtype {
 	case ast.AlterTableType_AT_ChangeOwner:
+		alterRelationOwner(c, table, action.Newowner)
 		return
+	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged:
+		if table.Kind == catalog.KindTable || table.Kind == catalog.KindSequence {
+			setUnlogged(c, table, action.Subtype == ast.AlterTableType_AT_SetUnLogged)
+			return
+		}
 	case ast.AlterTableType_AT_SetTableSpace:
 		checkTablespace(action.Name)
 		return
@@ -96,7 +102,7 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		switchTriggers(c, table.OID, action.Name, false)
 	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
 		switchTriggers(c, table.OID, action.Name, true)
-	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged, ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster,
+	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster,
 		ast.AlterTableType_AT_DisableRowSecurity, ast.AlterTableType_AT_NoForceRowSecurity:
 	default:
 		refuse("ALTER TABLE with the action " + name)

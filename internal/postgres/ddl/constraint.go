@@ -194,10 +194,11 @@ func addForeignKey(c *change, table *catalog.Relation, clause clause) {
 	refuseIf(!clause.IsEnforced, "NOT ENFORCED")
 	refuseIf(clause.FkWithPeriod || clause.PkWithPeriod, "a foreign key with PERIOD")
 	refuseIf(len(clause.FkDelSetCols) > 0, "a column list in ON DELETE")
-	parent := c.findRelation(clause.Pktable, false)
+	parent := c.lookUpRelation(clause.Pktable, false)
 	if parent.Kind != catalog.KindTable {
 		fail(sqlstate.WrongObjectType, `referenced relation "%s" is not a table`, parent.Name)
 	}
+	checkReferencedPersistence(c, table, parent)
 	const missingFormat = `column "%s" referenced in foreign key constraint does not exist`
 	key := &catalog.ForeignKey{
 		Table: parent.OID, OnUpdate: catalog.Action(clause.FkUpdAction), OnDelete: catalog.Action(clause.FkDelAction), IsMatchFull: clause.FkMatchtype == "f",
@@ -209,6 +210,7 @@ func addForeignKey(c *change, table *catalog.Relation, clause clause) {
 	clause.column = 0
 	key.Columns = listClauseColumns(parent, clause, clause.PkAttrs, missingFormat)
 	constraint.Index = findReferencedIndex(c, parent, key)
+	checkError(c.Scope.Actor.CheckColumnPrivilege(parent, catalog.PrivilegeReferences, key.Columns...))
 	refuseIf(c.getRelation(constraint.Index).Index.HasEqualNulls, "a foreign key to a key with NULLS NOT DISTINCT")
 	if referenced := parent.FindIndexConstraint(constraint.Index); referenced != nil && referenced.IsDeferrable {
 		fail(sqlstate.ObjectNotInPrerequisiteState, `cannot use a deferrable unique constraint for referenced table "%s"`, parent.Name)
@@ -269,7 +271,7 @@ func checkForeignKeyColumns(c *change, table *catalog.Relation, constraint *cata
 		own, other = own.GetBase(), other.GetBase()
 		areStrings := own.Category == types.CategoryString && other.Category == types.CategoryString
 		switch {
-		case own.OID == other.OID, isInteger(own.OID) && isInteger(other.OID), areStrings && (own != types.Bpchar || other == types.Bpchar):
+		case own.OID == other.OID, isInteger(own.OID) && isInteger(other.OID), areStrings && (own != types.Bpchar || other == types.Bpchar) && own != types.Citext && other != types.Citext:
 		case areStrings, own.Category == other.Category && (other == types.Numeric || other.Storage == query.KindReal && other.Kind != types.KindEnum ||
 			own.Category == types.CategoryDateTime):
 			refuse("a foreign key from type " + own.SQLName + " to type " + other.SQLName)

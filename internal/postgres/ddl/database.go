@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -26,8 +27,15 @@ func checkDatabaseNameIsFree(c *change, name string) {
 }
 
 func createDatabase(c *change, statement *ast.CreatedbStmt) string {
+	if actor := c.Scope.Actor; actor.IsRestricted() && !cmp.Or(actor.Roles.FindByOID(actor.Role), &catalog.Role{}).CanCreateDatabases {
+		fail(sqlstate.InsufficientPrivilege, "permission denied to create database")
+	}
+	owner := c.getCreator()
 	for _, node := range statement.Options {
 		option := node.GetDefElem()
+		if option.Defname == "owner" && option.Arg != nil {
+			owner = c.resolveNewOwner(&ast.RoleSpec{Rolename: getOptionText(option)})
+		}
 		accepted, isKnown := acceptedDatabaseOptions[option.Defname]
 		if value := getOptionText(option); !isKnown || accepted != nil && option.Arg != nil && !slices.Contains(accepted, strings.ToLower(value)) {
 			checkError(query.NewSQLError(sqlstate.FeatureNotSupported, "CREATE DATABASE with %s = %s is not supported", strings.ToUpper(option.Defname), value).
@@ -35,7 +43,7 @@ func createDatabase(c *change, statement *ast.CreatedbStmt) string {
 		}
 	}
 	checkDatabaseNameIsFree(c, statement.Dbname)
-	c.editor.CreateDatabase(statement.Dbname)
+	c.editor.CreateDatabase(statement.Dbname).OwnerRole = owner
 	c.hasChanges = true
 	return "CREATE DATABASE"
 }
@@ -56,7 +64,7 @@ func (c *change) isCurrentDatabase(database *catalog.Database) bool {
 
 func dropDatabase(c *change, statement *ast.DropdbStmt) string {
 	if database := findOtherDatabase(c, statement.Dbname, statement.MissingOk); database != nil {
-		if c.isCurrentDatabase(database) {
+		if c.requireOwner(database); c.isCurrentDatabase(database) {
 			fail(sqlstate.ObjectInUse, "cannot drop the currently open database")
 		}
 		for object := range database.ListUserObjects() {
@@ -70,6 +78,7 @@ func dropDatabase(c *change, statement *ast.DropdbStmt) string {
 
 func renameDatabase(c *change, name, newName string) {
 	database := findOtherDatabase(c, name, false)
+	c.requireOwner(database)
 	if checkDatabaseNameIsFree(c, newName); c.isCurrentDatabase(database) {
 		fail(sqlstate.FeatureNotSupported, "current database cannot be renamed")
 	}
@@ -89,31 +98,15 @@ func checkSchemaNameIsFree(c *change, name string, isSkipped bool) bool {
 }
 
 func createSchema(c *change, statement *ast.CreateSchemaStmt) string {
-	name := statement.Schemaname
-	if name == "" {
-		name = statement.Authrole.GetRolename()
-	}
-	refuseIf(name == "", "CREATE SCHEMA without a name")
 	refuseIf(len(statement.SchemaElts) > 0, "CREATE SCHEMA with objects")
-	if checkSchemaNameIsFree(c, name, statement.IfNotExists) {
-		c.putObject(&catalog.Schema{Header: catalog.Header{OID: c.Scope.AllocateOID(), Name: name}})
+	c.requirePrivilege(c.before, catalog.PrivilegeCreate)
+	header := catalog.Header{Name: statement.Schemaname}
+	if statement.Authrole != nil {
+		header.Name, header.OwnerRole = cmp.Or(header.Name, c.getRoleName(statement.Authrole)), c.resolveNewOwner(statement.Authrole)
+	}
+	if checkSchemaNameIsFree(c, header.Name, statement.IfNotExists) {
+		header.OID = c.Scope.AllocateOID()
+		c.putObject(&catalog.Schema{Header: header})
 	}
 	return "CREATE SCHEMA"
-}
-
-// alterOwner only resolves the name. Objects have no owners, because a user's role applies to all of them.
-func alterOwner(c *change, statement *ast.AlterOwnerStmt) string {
-	switch name := statement.Object.GetString_().GetSval(); statement.ObjectType {
-	case ast.ObjectType_OBJECT_SCHEMA:
-		c.resolveSchema(name)
-	case ast.ObjectType_OBJECT_FUNCTION:
-		findRoutine(c, statement.Object.GetObjectWithArgs(), false)
-	case ast.ObjectType_OBJECT_DATABASE:
-		findOtherDatabase(c, name, false)
-	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
-		c.findUserType(statement.ObjectType, listStrings(statement.Object.GetList().GetItems()), false)
-	default:
-		refuse(formatTag("ALTER", statement.ObjectType))
-	}
-	return formatTag("ALTER", statement.ObjectType)
 }

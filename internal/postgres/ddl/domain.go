@@ -52,9 +52,13 @@ func editDomain(c *change, oid catalog.OID, edit func(*catalog.UserType)) {
 	c.putObject(domain)
 }
 
-func storeDomainExpression(c *change, expression ir.Expr) *catalog.Expression {
+// storeDomainExpression permits references only to the extension of the base type, on which the domain depends anyway.
+func storeDomainExpression(c *change, base catalog.OID, expression ir.Expr) *catalog.Expression {
 	stored := c.storeExpression(expression)
-	refuseIf(len(stored.References) > 0, "a function, type or sequence of the database in the definition of a domain")
+	extension := c.Scope.FindOwner(base)
+	refuseIf(slices.ContainsFunc(stored.References, func(reference catalog.Reference) bool {
+		return extension == nil || !slices.Contains(listObjectOIDs(extension), reference.OID)
+	}), "a function, type or sequence of the database in the definition of a domain")
 	return stored
 }
 
@@ -65,7 +69,7 @@ func setDomainDefault(c *change, domain *catalog.UserType, node *ast.Node) {
 	}
 	value := c.coerceToColumn(c.analyzeExpression(nil, node, clauseDefault), domain.NewValueTable().GetColumn(1))
 	if constant, isConstant := value.(*ir.Const); !isConstant || !constant.IsNull() {
-		domain.Domain.Default = storeDomainExpression(c, value)
+		domain.Domain.Default = storeDomainExpression(c, domain.Domain.Base, value)
 	}
 }
 
@@ -78,7 +82,7 @@ func addDomainConstraint(c *change, domain *catalog.UserType, node *ast.Constrai
 	switch {
 	case node.Contype == ast.ConstrType_CONSTR_CHECK:
 		check := c.coerceToBoolean(c.analyzeExpression(domain.NewValueTable(), node.RawExpr, clauseCheck), "CHECK")
-		constraint.Kind, constraint.Check, constraint.IsNotValid, label = catalog.ConstraintCheck, storeDomainExpression(c, check), node.SkipValidation, "check"
+		constraint.Kind, constraint.Check, constraint.IsNotValid, label = catalog.ConstraintCheck, storeDomainExpression(c, domain.Domain.Base, check), node.SkipValidation, "check"
 	case node.Contype != ast.ConstrType_CONSTR_NOTNULL:
 		fail(sqlstate.SyntaxError, "a domain can have only the constraints CHECK and NOT NULL")
 	case domain.Domain.IsNotNull():

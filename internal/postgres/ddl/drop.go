@@ -143,7 +143,7 @@ func (c *change) describePart(described part) string {
 		return "type " + c.Scope.FormatType(object.OID, catalog.NoModifier)
 	}
 	relation := c.getRelation(described.oid)
-	description := kindNames[relation.Kind] + " " + c.Scope.FormatRelation(relation)
+	description := catalog.KindNames[relation.Kind] + " " + c.Scope.FormatRelation(relation)
 	switch {
 	case described.constraint != 0:
 		return "constraint " + findConstraintByOID(relation, described.constraint).Name + " on " + description
@@ -222,11 +222,20 @@ func dropObjects(c *change, statement *ast.DropStmt) string {
 	var targets []part
 	for _, node := range statement.Objects {
 		if oid := findDroppedObject(c, statement, node); oid != 0 {
+			requireDropPermission(c, c.Scope.FindObject(oid))
 			targets = append(targets, part{oid: oid})
 		}
 	}
 	dropParts(c, targets, statement.Behavior)
 	return formatTag("DROP", statement.RemoveType)
+}
+
+// requireDropPermission accepts the owner of the schema too. findRoutineObject has checked the table of a trigger.
+func requireDropPermission(c *change, object catalog.Object) {
+	schema := c.Scope.FindSchemaByOID(object.GetHeader().Schema)
+	if _, isTrigger := object.(*catalog.Trigger); !isTrigger && (schema == nil || !c.Scope.Actor.Owns(schema)) {
+		c.requireOwner(object)
+	}
 }
 
 // findDroppedObject returns 0 if the statement skips a missing object.
@@ -270,10 +279,10 @@ func findDroppedRelation(c *change, name *ast.RangeVar, kind catalog.RelationKin
 	}
 	if c.Scope.ResolveRelation(name.Schemaname, name.Relname) == nil {
 		code := map[bool]sqlstate.Code{false: sqlstate.UndefinedTable, true: sqlstate.UndefinedObject}[kind == catalog.KindIndex]
-		c.failOrSkip(isOptional, code, `%s "%s" does not exist`, kindNames[kind], name.Relname)
+		c.failOrSkip(isOptional, code, `%s "%s" does not exist`, catalog.KindNames[kind], name.Relname)
 		return 0
 	}
-	relation := checkKind(c.findRelation(name, false), kind)
+	relation := checkKind(c.lookUpRelation(name, false), kind)
 	var owner part
 	if relation.Index != nil {
 		if constraint := c.getRelation(relation.Index.Table).FindIndexConstraint(relation.OID); constraint != nil {

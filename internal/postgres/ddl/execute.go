@@ -35,9 +35,14 @@ type Context struct {
 	// Scope has no database in query.DefaultDatabase, which accepts only the statements for databases.
 	Scope catalog.Scope
 	// SQL is the text of the statement.
-	SQL     string
-	Values  *types.Context
-	Storage Storage
+	SQL string
+	// SessionUser is the result of session_user.
+	SessionUser string
+	// SessionID is query.Statement.SessionID. EndsTransaction limits DISCARD TEMP to the actions of ON COMMIT.
+	SessionID       uint64
+	EndsTransaction bool
+	Values          *types.Context
+	Storage         Storage
 }
 
 // Result is the effect of a statement.
@@ -46,6 +51,8 @@ type Result struct {
 	Catalog *catalog.Catalog
 	Tag     string
 	Notices []query.Notice
+	// SettingChanges has only internal settings.
+	SettingChanges []query.SettingChange
 	// Insert, if set, fills the table of CREATE TABLE AS. The caller must run it next.
 	Insert *ast.Node
 }
@@ -80,10 +87,12 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 		}
 		c.Scope.Database = c.editor.EditDatabase(c.before.OID)
 		c.Storage.UseDatabase(c.Scope.Database)
-		c.result.Tag = editCatalog(c, node)
+		if c.result.Tag = editCatalog(c, node); c.Scope.TemporarySchema != 0 {
+			c.reportTemporarySchema()
+		}
 	}
 	if c.hasChanges {
-		if node.GetCommentStmt() == nil {
+		if node.GetCommentStmt() == nil && node.GetGrantStmt() == nil {
 			lockChangedTables(c)
 		}
 		storeChanges(c)
@@ -120,6 +129,7 @@ func editCatalog(c *change, node *ast.Node) string {
 	case *ast.Node_CreateTrigStmt:
 		return createTrigger(c, statement.CreateTrigStmt)
 	case *ast.Node_CreateExtensionStmt:
+		c.requirePrivilege(c.before, catalog.PrivilegeCreate)
 		return createExtension(c, statement.CreateExtensionStmt)
 	case *ast.Node_AlterTableStmt:
 		return alterTable(c, statement.AlterTableStmt)
@@ -133,6 +143,28 @@ func editCatalog(c *change, node *ast.Node) string {
 		return moveObject(c, statement.AlterObjectSchemaStmt)
 	case *ast.Node_AlterOwnerStmt:
 		return alterOwner(c, statement.AlterOwnerStmt)
+	case *ast.Node_GrantStmt:
+		return changePrivileges(c, statement.GrantStmt)
+	case *ast.Node_AlterDefaultPrivilegesStmt:
+		return alterDefaultPrivileges(c, statement.AlterDefaultPrivilegesStmt)
+	case *ast.Node_CreateRoleStmt:
+		return createRole(c, statement.CreateRoleStmt)
+	case *ast.Node_AlterRoleStmt:
+		return alterRole(c, statement.AlterRoleStmt)
+	case *ast.Node_DropRoleStmt:
+		return dropRoles(c, statement.DropRoleStmt)
+	case *ast.Node_GrantRoleStmt:
+		return grantRoles(c, statement.GrantRoleStmt)
+	case *ast.Node_ReassignOwnedStmt:
+		return reassignOwned(c, statement.ReassignOwnedStmt)
+	case *ast.Node_DropOwnedStmt:
+		return dropOwned(c, statement.DropOwnedStmt)
+	case *ast.Node_DiscardStmt:
+		refuseIf(statement.DiscardStmt.Target != ast.DiscardMode_DISCARD_TEMP, "this form of DISCARD")
+		return discardTemporaryObjects(c)
+	case *ast.Node_NotifyStmt: // It needs the tables that the first change creates.
+		c.hasChanges = true
+		return "NOTIFY"
 	case *ast.Node_CommentStmt:
 		return setComment(c, statement.CommentStmt)
 	case *ast.Node_DropStmt:
@@ -201,11 +233,17 @@ func (c *change) failOrSkip(isSkipped bool, code sqlstate.Code, format string, a
 }
 
 func (c *change) putObject(object catalog.Object) {
+	if c.Scope.FindObject(object.GetHeader().OID) == nil {
+		c.initializePrivileges(object)
+	}
 	c.editor.PutObject(c.before.OID, object)
 	c.changedOIDs[object.GetHeader().OID], c.hasChanges = true, true
 }
 
 func (c *change) deleteObject(oid catalog.OID) {
+	if c.Scope.FindSchemaByOID(oid) != nil {
+		c.deleteDefaultPrivileges(func(defaults catalog.DefaultPrivileges) bool { return defaults.Schema == oid })
+	}
 	c.editor.DeleteObject(c.before.OID, oid)
 	c.changedOIDs[oid], c.hasChanges = true, true
 }

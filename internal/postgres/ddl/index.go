@@ -118,7 +118,7 @@ func checkOrdering(dataType *types.Type, method string) {
 	if element.Element != nil {
 		element = element.Element
 	}
-	isOrdered := element.Kind == types.KindEnum || element.Category == types.CategoryString || element == types.CIDR || element.IsObjectReference() ||
+	isOrdered := element.Kind == types.KindEnum || element.Category == types.CategoryString || element == types.CIDR || element.GetSubtype() != nil || element.IsObjectReference() ||
 		slices.ContainsFunc(builtin.FindOperators("<"), func(operator *builtin.Operator) bool { return operator.Left == element })
 	if !isOrdered && (hasStorage(method) || element == types.JSON) {
 		checkError(query.NewSQLError(sqlstate.UndefinedObject, `data type %s has no default operator class for access method "%s"`, dataType, method).
@@ -151,7 +151,7 @@ func addIndex(c *change, name string, definition *catalog.Index, options []strin
 	if index == nil {
 		return nil
 	}
-	if index.Index, index.Options = definition, options; !hasStorage(definition.Method) {
+	if index.Index, index.Options, index.IsUnlogged = definition, options, table.IsUnlogged; !hasStorage(definition.Method) {
 		index.Storage = 0
 	}
 	c.putObject(index)

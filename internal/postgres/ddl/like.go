@@ -20,7 +20,7 @@ const (
 )
 
 func appendLikeColumns(c *change, table *catalog.Relation, like *ast.TableLikeClause) {
-	source := c.findRelation(like.Relation, false)
+	source := c.resolvePermittedRelation(like.Relation, catalog.PrivilegeSelect)
 	if source.RowType == 0 {
 		fail(sqlstate.WrongObjectType, `relation "%s" is invalid in LIKE clause`, source.Name)
 	}
@@ -34,7 +34,7 @@ func appendLikeColumns(c *change, table *catalog.Relation, like *ast.TableLikeCl
 
 // copyLikeDefinitions relies on stored expressions naming the columns without their table.
 func copyLikeDefinitions(c *change, oid catalog.OID, like *ast.TableLikeClause) {
-	source := c.findRelation(like.Relation, false)
+	source := c.lookUpRelation(like.Relation, false)
 	mapColumn := func(number int) int { return c.getRelation(oid).FindColumn(source.GetColumn(number).Name).Number }
 	copyExpression := func(stored *catalog.Expression) *catalog.Expression {
 		if stored == nil {

@@ -21,9 +21,16 @@ func IsEmptinessQuery(sql string) bool { return strings.HasPrefix(sql, emptiness
 func truncateTables(c *change, statement *ast.TruncateStmt) string {
 	var oids []catalog.OID
 	for _, node := range statement.Relations {
-		oids = append(oids, c.resolveTable(node.GetRangeVar()).OID)
+		oids = append(oids, checkKind(c.lookUpRelation(node.GetRangeVar(), false), catalog.KindTable).OID)
 	}
+	truncateRelations(c, oids, statement)
+	return "TRUNCATE TABLE"
+}
+
+// truncateRelations uses only the options of statement.
+func truncateRelations(c *change, oids []catalog.OID, statement *ast.TruncateStmt) {
 	for index := 0; index < len(oids); index++ {
+		c.requirePrivilege(c.getRelation(oids[index]), catalog.PrivilegeTruncate)
 		for _, key := range c.Scope.ListReferencingKeys(oids[index]) {
 			if slices.Contains(oids, key.Table.OID) {
 				continue
@@ -48,7 +55,6 @@ func truncateTables(c *change, statement *ast.TruncateStmt) string {
 			}
 		}
 	}
-	return "TRUNCATE TABLE"
 }
 
 // MinAnalyzedRowCount is the least size that the statistics give a table. SQLite would join a smaller one by nested scans,
@@ -72,7 +78,7 @@ func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 	for _, node := range statement.Rels {
 		name := node.GetVacuumRelation()
 		if relation := c.Scope.ResolveRelation(name.Relation.Schemaname, name.Relation.Relname); relation == nil || !relation.IsSystem() {
-			tables = append(tables, c.findRelation(name.Relation, false))
+			tables = append(tables, c.lookUpRelation(name.Relation, false))
 			for _, column := range listStrings(name.VaCols) {
 				resolveColumn(relation, column)
 			}
@@ -82,7 +88,7 @@ func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 		tables = catalog.ListObjects[*catalog.Relation](c.Scope.Database)
 	}
 	for _, table := range tables {
-		if analyzes && table.Kind == catalog.KindTable && !table.IsSystem() {
+		if analyzes && table.Kind == catalog.KindTable && !table.IsSystem() && c.Scope.Actor.HasPrivilege(table, catalog.PrivilegeMaintain) {
 			checkError(c.Storage.ExecuteDefinition("ANALYZE " + table.GetSource()))
 			checkResult(c.Storage.QueryRow(FormatRowCountUpdate(table.GetSource())))
 		}

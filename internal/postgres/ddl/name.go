@@ -25,10 +25,6 @@ func DescribeStatement(sql string) string {
 	return strings.ToUpper(strings.Join(words, " "))
 }
 
-var kindNames = map[catalog.RelationKind]string{
-	catalog.KindTable: "table", catalog.KindView: "view", catalog.KindIndex: "index", catalog.KindSequence: "sequence",
-}
-
 var kindsByObjectType = map[ast.ObjectType]catalog.RelationKind{
 	ast.ObjectType_OBJECT_TABLE: catalog.KindTable, ast.ObjectType_OBJECT_VIEW: catalog.KindView,
 	ast.ObjectType_OBJECT_INDEX: catalog.KindIndex, ast.ObjectType_OBJECT_SEQUENCE: catalog.KindSequence,
@@ -81,7 +77,9 @@ func isSystemSchema(oid catalog.OID) bool {
 // resolveCreationSchema returns the schema in which an object with the given name is created.
 func (c *change) resolveCreationSchema(name *ast.RangeVar) (schema catalog.OID) {
 	c.checkDatabaseName(name)
-	refuseIf(name.Relpersistence == "t" || name.Schemaname == "pg_temp", "a temporary object")
+	if schema = c.findTemporaryCreationSchema(name); schema != 0 {
+		return schema
+	}
 	switch {
 	case name.Schemaname != "":
 		schema = c.resolveSchema(name.Schemaname).OID
@@ -93,12 +91,17 @@ func (c *change) resolveCreationSchema(name *ast.RangeVar) (schema catalog.OID) 
 	if isSystemSchema(schema) {
 		fail(sqlstate.InsufficientPrivilege, `permission denied to create "%s.%s"`, c.Scope.FindSchemaByOID(schema).Name, name.Relname)
 	}
+	c.requirePrivilege(c.Scope.FindSchemaByOID(schema), catalog.PrivilegeCreate)
 	return schema
 }
 
 // newRelation returns a relation with new OIDs, or nil if the name is in use and isSkipped is set.
 func (c *change) newRelation(name *ast.RangeVar, kind catalog.RelationKind, isSkipped bool) *catalog.Relation {
-	return c.newRelationInSchema(c.resolveCreationSchema(name), name.Relname, kind, isSkipped)
+	relation := c.newRelationInSchema(c.resolveCreationSchema(name), name.Relname, kind, isSkipped)
+	if relation != nil {
+		relation.IsUnlogged = name.Relpersistence == persistenceUnlogged
+	}
+	return relation
 }
 
 func (c *change) newRelationInSchema(schema catalog.OID, name string, kind catalog.RelationKind, isSkipped bool) *catalog.Relation {
@@ -124,8 +127,24 @@ func (c *change) checkTypeName(schema catalog.OID, name string) {
 	}
 }
 
-// findRelation returns the named relation for a change. It returns nil if that is missing and isOptional is set.
+// findRelation is lookUpRelation for a change that only the owner may make.
 func (c *change) findRelation(name *ast.RangeVar, isOptional bool) *catalog.Relation {
+	relation := c.lookUpRelation(name, isOptional)
+	if relation != nil {
+		c.requireOwner(relation)
+	}
+	return relation
+}
+
+// resolvePermittedRelation is lookUpRelation for a use that needs one of privileges.
+func (c *change) resolvePermittedRelation(name *ast.RangeVar, privileges catalog.Privileges) *catalog.Relation {
+	relation := c.lookUpRelation(name, false)
+	c.requirePrivilege(relation, privileges)
+	return relation
+}
+
+// lookUpRelation returns the named relation of a user. It returns nil if that is missing and isOptional is set.
+func (c *change) lookUpRelation(name *ast.RangeVar, isOptional bool) *catalog.Relation {
 	c.checkDatabaseName(name)
 	if name.Schemaname != "" && !isOptional {
 		c.resolveSchema(name.Schemaname)
@@ -135,6 +154,8 @@ func (c *change) findRelation(name *ast.RangeVar, isOptional bool) *catalog.Rela
 		c.failOrSkip(isOptional, sqlstate.UndefinedTable, `relation "%s" does not exist`, formatRangeVar(name))
 	} else if relation.IsSystem() {
 		fail(sqlstate.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, relation.Name)
+	} else {
+		checkError(c.Scope.CheckSchemaUsage(relation))
 	}
 	return relation
 }
@@ -142,7 +163,7 @@ func (c *change) findRelation(name *ast.RangeVar, isOptional bool) *catalog.Rela
 func checkKind(relation *catalog.Relation, kind catalog.RelationKind) *catalog.Relation {
 	if relation != nil && relation.Kind != kind {
 		article := map[bool]string{false: "a", true: "an"}[kind == catalog.KindIndex]
-		fail(sqlstate.WrongObjectType, `"%s" is not %s %s`, relation.Name, article, kindNames[kind])
+		fail(sqlstate.WrongObjectType, `"%s" is not %s %s`, relation.Name, article, catalog.KindNames[kind])
 	}
 	return relation
 }
@@ -168,6 +189,7 @@ func (c *change) findUserType(objectType ast.ObjectType, parts []string, isOptio
 	} else if userType == nil {
 		fail(sqlstate.WrongObjectType, "%s is not an enum", dataType)
 	}
+	c.requireOwner(userType)
 	return userType
 }
 

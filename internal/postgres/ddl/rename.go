@@ -12,6 +12,9 @@ import (
 // listObjectOIDs returns the OIDs under which other objects can reference object.
 func listObjectOIDs(object catalog.Object) []catalog.OID {
 	oids := []catalog.OID{object.GetHeader().OID}
+	if extension, isExtension := object.(*catalog.Extension); isExtension {
+		return append(oids, extension.ListTypeOIDs()...)
+	}
 	if userType, isType := object.(*catalog.UserType); isType {
 		return append(oids, userType.ArrayOID)
 	}
@@ -74,7 +77,8 @@ func renameObject(c *change, statement *ast.RenameStmt) string {
 		renameDatabase(c, statement.Subname, name)
 	case ast.ObjectType_OBJECT_SCHEMA:
 		schema := new(*c.resolveSchema(statement.Subname))
-		refuseIf(isSystemSchema(schema.OID), "renaming a system schema")
+		refuseIf(isSystemSchema(schema.OID) || schema.SessionID != 0, "renaming a system schema")
+		c.requireOwner(schema)
 		checkSchemaNameIsFree(c, name, false)
 		schema.Name = name
 		c.putObject(schema)
@@ -153,7 +157,9 @@ func renameColumn(c *change, relation *catalog.Relation, name, newName string) {
 func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 	tag := formatTag("ALTER", statement.ObjectType)
 	resolveTarget := func(name string) catalog.OID {
-		return c.resolveCreationSchema(newRangeVar([]string{statement.Newschema, name}))
+		schema := c.resolveCreationSchema(newRangeVar([]string{statement.Newschema, name}))
+		refuseIf(schema == c.Scope.TemporarySchema, "moving an object into a temporary schema")
+		return schema
 	}
 	if statement.ObjectType == ast.ObjectType_OBJECT_TYPE || statement.ObjectType == ast.ObjectType_OBJECT_DOMAIN {
 		userType := c.findUserType(statement.ObjectType, listStrings(statement.Object.GetList().GetItems()), false)
@@ -166,6 +172,8 @@ func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 	switch {
 	case relation == nil || resolveTarget(relation.Name) == relation.Schema:
 		return tag
+	case c.Scope.IsTemporary(relation):
+		refuse("moving an object out of a temporary schema")
 	case relation.Index != nil:
 		fail(sqlstate.WrongObjectType, `cannot change schema of index "%s"`, relation.Name)
 	case relation.Sequence != nil && relation.Sequence.Owner.OID != 0:
@@ -186,18 +194,18 @@ func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 
 func setComment(c *change, statement *ast.CommentStmt) string {
 	parts, text := listStrings(statement.Object.GetList().GetItems()), statement.Comment
+	setOwnedComment := func(object catalog.Securable) {
+		c.requireOwner(object)
+		c.editHeader(object, func(header *catalog.Header) { header.Comment = text })
+	}
 	switch name := statement.Object.GetString_().GetSval(); statement.Objtype {
-	case ast.ObjectType_OBJECT_DATABASE:
-		c.editor.EditDatabase(findOtherDatabase(c, name, false).OID).Comment, c.hasChanges = text, true
-	case ast.ObjectType_OBJECT_SCHEMA:
-		schema := new(*c.resolveSchema(name))
-		refuseIf(isSystemSchema(schema.OID), "a comment on a system schema")
-		schema.Comment = text
-		c.putObject(schema)
+	case ast.ObjectType_OBJECT_DATABASE, ast.ObjectType_OBJECT_SCHEMA:
+		setOwnedComment(resolveSecurable(c, statement.Objtype, statement.Object))
 	case ast.ObjectType_OBJECT_EXTENSION:
-		extension := new(*findExtension(c, name, false))
-		extension.Comment = text
-		c.putObject(extension)
+		setOwnedComment(findExtension(c, name, false))
+	case ast.ObjectType_OBJECT_ROLE:
+		c.requireSuperuser("comment on a role")
+		c.editRole(c.findExistingRole(&ast.RoleSpec{Rolename: name}, false).OID, func(role *catalog.Role) { role.Comment = text })
 	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
 		userType := new(*c.findUserType(statement.Objtype, listStrings(statement.Object.GetTypeName().GetNames()), false))
 		userType.Comment = text

@@ -123,10 +123,22 @@ func findOverload(c *change, routine *catalog.Routine) *catalog.Routine {
 }
 
 func createRoutine(c *change, statement *ast.CreateFunctionStmt) string {
+	schema := c.resolveCreationSchema(newRangeVar(listStrings(statement.Funcname)))
+	refuseIf(schema == c.Scope.TemporarySchema, "a temporary function whose name does not start with pg_temp")
+	routine := defineRoutine(c, statement, schema)
+	if routine.OID == 0 {
+		routine.OID = c.Scope.AllocateOID()
+	}
+	c.putObject(routine)
+	return "CREATE FUNCTION"
+}
+
+// defineRoutine returns a routine without an OID unless it replaces one.
+func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.OID) *catalog.Routine {
 	refuseIf(statement.IsProcedure, "CREATE PROCEDURE")
 	refuseIf(statement.SqlBody != nil, "a function body that is not a string")
 	name := newRangeVar(listStrings(statement.Funcname))
-	routine := &catalog.Routine{Header: catalog.Header{Name: name.Relname, Schema: c.resolveCreationSchema(name)}, Volatility: "v", Parallelism: "u"}
+	routine := &catalog.Routine{Header: catalog.Header{Name: name.Relname, Schema: schema}, Volatility: "v", Parallelism: "u"}
 	for _, option := range statement.Options {
 		applyRoutineOption(routine, option.GetDefElem())
 	}
@@ -138,15 +150,14 @@ func createRoutine(c *change, statement *ast.CreateFunctionStmt) string {
 	checkError(procedural.CheckBody(routine))
 	switch previous := findOverload(c, routine); {
 	case previous == nil:
-		routine.OID = c.Scope.AllocateOID()
 	case !statement.Replace:
 		fail("42723", `function "%s" already exists with same argument types`, routine.Name)
 	default:
 		checkReplacement(c, previous, routine)
-		routine.OID, routine.Comment = previous.OID, previous.Comment
+		c.requireOwner(previous)
+		routine.Header = previous.Header
 	}
-	c.putObject(routine)
-	return "CREATE FUNCTION"
+	return routine
 }
 
 func checkReplacement(c *change, previous, routine *catalog.Routine) {
@@ -174,8 +185,14 @@ func checkReplacement(c *change, previous, routine *catalog.Routine) {
 	}
 }
 
-// findRoutine returns nil if the routine does not exist and isOptional is set.
+// findRoutine is lookUpRoutine for a use by the catalog.
 func findRoutine(c *change, signature *ast.ObjectWithArgs, isOptional bool) *catalog.Routine {
+	refuseIf(isTemporaryName(signature.Objname), "this use of a temporary function")
+	return lookUpRoutine(c, signature, isOptional)
+}
+
+// lookUpRoutine returns nil if the routine does not exist and isOptional is set.
+func lookUpRoutine(c *change, signature *ast.ObjectWithArgs, isOptional bool) *catalog.Routine {
 	name := newRangeVar(listStrings(signature.Objname))
 	overloads := c.Scope.ResolveRoutines(name.Schemaname, name.Relname)
 	if overloads != nil && !signature.ArgsUnspecified {
@@ -222,21 +239,18 @@ func findRoutineObject(c *change, objectType ast.ObjectType, node *ast.Node, isO
 }
 
 func setRoutineComment(c *change, statement *ast.CommentStmt) {
-	var copied catalog.Object
-	switch object := findRoutineObject(c, statement.Objtype, statement.Object, false).(type) {
-	case *catalog.Routine:
-		copied = new(*object)
-	case *catalog.Trigger:
-		copied = new(*object)
+	object := findRoutineObject(c, statement.Objtype, statement.Object, false)
+	if statement.Objtype != ast.ObjectType_OBJECT_TRIGGER {
+		c.requireOwner(object)
 	}
-	copied.GetHeader().Comment = statement.Comment
-	c.putObject(copied)
+	c.editHeader(object, func(header *catalog.Header) { header.Comment = statement.Comment })
 }
 
 // addRoutineUse adds user, if it is a function or a trigger that has a reference to dropped.
 func (r *removal) addRoutineUse(user catalog.Object, dropped part, matches func(catalog.Reference) bool) {
 	trigger, isTrigger := user.(*catalog.Trigger)
-	if _, isRoutine := user.(*catalog.Routine); !isRoutine && !isTrigger || !slices.ContainsFunc(user.ListReferences(), matches) {
+	_, isDomain := user.(*catalog.UserType)
+	if _, isRoutine := user.(*catalog.Routine); !isRoutine && !isTrigger && !isDomain || !slices.ContainsFunc(user.ListReferences(), matches) {
 		return
 	}
 	if isTrigger && dropped == (part{oid: trigger.Table}) {

@@ -173,6 +173,7 @@ func createColumnSequence(c *change, oid catalog.OID, number int, nodes []*ast.N
 		}
 	}
 	sequence := c.newRelationInSchema(table.Schema, name, catalog.KindSequence, false)
+	sequence.IsUnlogged = table.IsUnlogged
 	delete(options, "owned_by")
 	addSequence(c, sequence, options, column.Type, catalog.Reference{OID: oid, Column: number})
 	return sequence

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/deparse"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/scan"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -37,9 +38,7 @@ func createTable(c *change, statement *ast.CreateStmt) string {
 	if table == nil {
 		return "CREATE TABLE"
 	}
-	if statement.Oncommit > ast.OnCommitAction_ONCOMMIT_NOOP {
-		fail(sqlstate.InvalidTableDefinition, "ON COMMIT can only be used on temporary tables")
-	}
+	setCommitAction(c, table, statement.Oncommit)
 	checkTablespace(statement.Tablespacename)
 	checkAccessMethod(statement.AccessMethod)
 	table.Options = applyStorageOptions(nil, statement.Options, false)
@@ -301,16 +300,19 @@ func createTableAs(c *change, statement *ast.CreateTableAsStmt) string {
 	if table == nil {
 		return "CREATE TABLE AS"
 	}
+	setCommitAction(c, table, into.OnCommit)
 	checkTablespace(into.TableSpaceName)
 	checkAccessMethod(into.AccessMethod)
 	table.Options = applyStorageOptions(nil, into.Options, false)
-	addQueryColumns(table, checkResult(analyze.AnalyzeStatement(c.getContext(), statement.Query)).Query, listStrings(into.ColNames))
+	source := checkResult(analyze.AnalyzeStatement(c.getContext(), statement.Query))
+	addQueryColumns(table, source.Query, listStrings(into.ColNames))
+	hidden := c.Scope.ResolveRelation("", table.Name)
 	if c.putObject(table); into.SkipData {
 		return "CREATE TABLE AS"
 	}
-	// The query could resolve differently once the table exists.
-	refuseIf(c.Scope.IsRelationVisible(table) && c.before.GetExpressionScope(&catalog.Expression{SearchPath: c.Scope.SearchPath}).ResolveRelation("", table.Name) != nil,
-		"CREATE TABLE AS with a name that hides another relation")
+	if hidden != nil && c.Scope.IsRelationVisible(table) { // The query must keep its meaning.
+		statement = &ast.CreateTableAsStmt{Query: checkResult(scan.Parse(checkResult(c.getPrinter().FormatQuery(source.Query, nil)).SQL))}
+	}
 	target := newRangeVar([]string{c.Scope.FindSchemaByOID(table.Schema).Name, table.Name})
 	c.result.Insert = &ast.Node{Node: &ast.Node_InsertStmt{InsertStmt: &ast.InsertStmt{
 		Relation: target, SelectStmt: statement.Query, Override: ast.OverridingKind_OVERRIDING_NOT_SET,

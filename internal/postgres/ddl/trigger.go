@@ -24,7 +24,7 @@ func findTrigger(c *change, table *catalog.Relation, name string) *catalog.Trigg
 
 func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	const timingBefore, timingInstead = 1 << 1, 1 << 6
-	table := c.findRelation(statement.Relation, false)
+	table := c.resolvePermittedRelation(statement.Relation, catalog.PrivilegeTrigger)
 	refuseIf(table.Kind != catalog.KindTable || statement.Timing == timingInstead, "a trigger on a view")
 	refuseIf(statement.Isconstraint, "a constraint trigger")
 	refuseIf(statement.TransitionRels != nil, "a trigger with transition tables")
@@ -32,7 +32,7 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	name := newRangeVar(listStrings(statement.Funcname))
 	refuseIf(c.Scope.ResolveRoutines(name.Schemaname, name.Relname) == nil && len(builtin.FindFunctions(name.Relname)) > 0, "a built-in trigger function")
 	routine := findRoutine(c, &ast.ObjectWithArgs{Objname: statement.Funcname}, false)
-	if routine.Result != types.Trigger.OID {
+	if c.requirePrivilege(routine, catalog.PrivilegeExecute); routine.Result != types.Trigger.OID {
 		fail(sqlstate.InvalidObjectDefinition, "function %s must return type trigger", routine.Name)
 	}
 	trigger := &catalog.Trigger{Header: catalog.Header{Name: statement.Trigname}, Table: table.OID, Routine: routine.OID,

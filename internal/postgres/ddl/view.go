@@ -43,12 +43,21 @@ func createView(c *change, statement *ast.ViewStmt) string {
 		fail(sqlstate.UndefinedParameter, "there is no parameter $1")
 	}
 	var view *catalog.Relation
-	former := c.Scope.FindRelation(c.resolveCreationSchema(statement.View), statement.View.Relname)
+	name := statement.View
+	if name.Relpersistence == persistenceUnlogged {
+		fail(sqlstate.SyntaxError, "views cannot be unlogged because they do not have storage")
+	}
+	if name.Relpersistence != persistenceTemporary && c.usesTemporaryObject(storeQuery(c, &catalog.Relation{}, analyzed.Query)) {
+		name = &ast.RangeVar{Catalogname: name.Catalogname, Schemaname: name.Schemaname, Relname: name.Relname, Relpersistence: persistenceTemporary}
+		c.addNotice(sqlstate.SuccessfulCompletion, `view "%s" will be a temporary view`, name.Relname)
+	}
+	former := c.Scope.FindRelation(c.resolveCreationSchema(name), name.Relname)
 	if former != nil && statement.Replace {
+		c.requireOwner(former)
 		view = checkKind(former, catalog.KindView).Clone()
 		view.Columns = nil
 	} else {
-		view = c.newRelation(statement.View, catalog.KindView, false)
+		view = c.newRelation(name, catalog.KindView, false)
 	}
 	if addQueryColumns(view, analyzed.Query, listStrings(statement.Aliases)); former != nil {
 		checkReplacedColumns(c, former, view)
@@ -95,7 +104,7 @@ func checkReplacedColumns(c *change, former, view *catalog.Relation) {
 			fail(sqlstate.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`,
 				old.Name, c.Scope.FormatType(old.Type, old.Modifier), c.Scope.FormatType(column.Type, column.Modifier))
 		default:
-			column.Comment = old.Comment
+			column.Comment, column.ACL = old.Comment, old.ACL
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/privilege"
 	"quorate/internal/postgres/scan"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -153,7 +154,7 @@ func isPlanned(node *ast.Node) bool {
 			first = first.Larg
 		}
 		return first.IntoClause == nil
-	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt:
+	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt:
 		return true
 	}
 	return false
@@ -167,6 +168,9 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 	context := e.getAnalysisContext()
 	context.SQL, context.ParameterTypes, context.Literals = sql, e.statement.ParameterTypes, literals
 	analyzed, err := analyze.AnalyzeStatement(context, node)
+	if err == nil {
+		err = privilege.CheckStatement(context.Scope, analyzed)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -25,11 +26,25 @@ func (s definitionStorage) UseDatabase(database *catalog.Database) {
 }
 
 func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.Result, error) {
-	context := ddl.Context{Catalog: e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage}
+	context := ddl.Context{
+		Catalog: e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage,
+		SessionUser: e.names.sessionUser, SessionID: e.statement.SessionID, EndsTransaction: e.names.user == "" && len(e.statement.Parameters) > 0,
+	}
+	if context.Scope.Database != nil && ddl.ChangesTemporaryRoutines(node) {
+		return ddl.ExecuteForSession(context, node)
+	}
 	return ddl.Execute(context, node)
 }
 
 func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
+	if statement := node.GetNotifyStmt(); statement != nil && e.names.scope.Database != nil {
+		return query.Outcome{Tag: "NOTIFY"}, e.addNotification(statement.Conditionname, statement.Payload)
+	}
+	if e.names.scope.Database != nil && ddl.ChangesTemporaryRoutines(node) {
+		result, err := e.executeDefinition(node, nil)
+		e.addDefinitionEffects(result)
+		return query.Outcome{Tag: result.Tag}, err
+	}
 	if err := e.requestAccess(AccessSchema, ddl.DescribeStatement(e.statement.SQL)); err != nil {
 		return query.Outcome{}, err
 	}
@@ -42,17 +57,26 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 	if err = cmp.Or(err, e.connection.EndSchemaChange(hasNewCatalog)); err != nil {
 		return query.Outcome{}, err
 	}
-	if len(result.Notices) > 0 {
-		e.getEffects().Notices = append(e.getEffects().Notices, result.Notices...)
-	}
+	e.addDefinitionEffects(result)
 	outcome := query.Outcome{Tag: result.Tag}
 	if result.Insert != nil {
-		e.catalog = result.Catalog
+		e.catalog, e.names.key = result.Catalog, nil
 		if err = e.resolveNames(e.statement.Settings); err == nil {
 			outcome.RowsAffected, err = e.runNode(result.Insert, nil)
 		}
 	}
 	return outcome, err
+}
+
+func (e *Executor) addDefinitionEffects(result ddl.Result) {
+	if len(result.Notices)+len(result.SettingChanges) > 0 {
+		effects := e.getEffects()
+		effects.Notices = append(effects.Notices, result.Notices...)
+		for _, change := range result.SettingChanges {
+			others := slices.DeleteFunc(effects.SettingChanges, func(earlier query.SettingChange) bool { return earlier.Name == change.Name })
+			effects.SettingChanges = append(others, change)
+		}
+	}
 }
 
 // runNode runs a query or a write that is part of another statement.
@@ -129,6 +153,9 @@ var tableLockModes = map[int32]rowlock.Mode{
 func (e *Executor) lockTables(statement *ast.LockStmt) error {
 	for _, node := range statement.Relations {
 		relation, err := e.resolveRelation(node.GetRangeVar())
+		if err == nil {
+			err = e.names.scope.Actor.CheckPrivilege(relation, getLockPrivileges(statement.Mode))
+		}
 		if mode, needsLock := tableLockModes[statement.Mode]; err == nil && needsLock {
 			if relation.Kind != catalog.KindTable {
 				return query.NewSQLError(sqlstate.FeatureNotSupported, `LOCK TABLE is supported only for tables, and "%s" is none`, relation.Name)
@@ -148,7 +175,7 @@ func (e *Executor) resolveRelation(name *ast.RangeVar) (*catalog.Relation, error
 	case name.Catalogname != "" && name.Catalogname != scope.Name:
 		return nil, query.NewSQLError(sqlstate.FeatureNotSupported, "cross-database references are not implemented")
 	case relation != nil:
-		return relation, nil
+		return relation, scope.CheckSchemaUsage(relation)
 	case name.Schemaname != "" && scope.FindSchema(name.Schemaname) == nil:
 		return nil, query.NewSQLError(sqlstate.InvalidSchemaName, `schema "%s" does not exist`, name.Schemaname)
 	}

@@ -9,5 +9,9 @@ func (e *Executor) RunWithEnvironment(statement *query.Statement, inputs *Inputs
 	if err := e.startStatement(statement, inputs); err != nil {
 		return err
 	}
-	return run()
+	e.Violations.watchesNotifications = inputs.Role == RoleWriter
+	if err := run(); err != nil || !e.Violations.hasPendingNotifications {
+		return err
+	}
+	return e.movePendingNotifications()
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -38,6 +37,8 @@ type Executor struct {
 	// domainQueries caches ddl.FormatDomainQuery.
 	domainQueries map[*catalog.UserType]string
 
+	// untrimmedCount counts the notifications that were queued since the last removal of old ones.
+	untrimmedCount int
 	// The remaining fields belong to the running statement. hasAccess says that requestAccess has succeeded.
 	hasAccess                    bool
 	statement                    *query.Statement
@@ -46,18 +47,10 @@ type Executor struct {
 	planInputs                   lower.Inputs
 	delivery                     rowDelivery
 	copySource                   *copySource
+	notifications                notificationList
 	keyBuffer                    []byte
 	literalBuffer                []scan.Literal
 	valueBuffer, parameterBuffer []query.Value
-}
-
-// nameContext is the scope that results from a database, a user and a search path.
-type nameContext struct {
-	database, user, searchPath string
-	// scope has no database in query.DefaultDatabase.
-	scope catalog.Scope
-	// key identifies scope, apart from its version. It is nil while the other fields are invalid.
-	key []byte
 }
 
 // transactionState is what the statements since Executor.BeginTransaction have done.
@@ -128,31 +121,6 @@ func (e *Executor) startStatement(statement *query.Statement, inputs *Inputs) (e
 	return e.resolveNames(statement.Settings)
 }
 
-func (e *Executor) resolveNames(source *query.Settings) error {
-	names := &e.names
-	if names.key != nil && names.database == source.Database && names.user == source.User && names.searchPath == source.SearchPath {
-		return nil
-	}
-	*names = nameContext{database: source.Database, user: source.User, searchPath: source.SearchPath}
-	database := e.catalog.FindDatabase(source.Database)
-	if database == nil {
-		if source.Database == query.DefaultDatabase {
-			return nil
-		}
-		return query.NewSQLError(sqlstate.InvalidCatalogName, `database "%s" does not exist`, source.Database)
-	}
-	schemaNames, _ := types.SplitIdentifiers(source.SearchPath, ',')
-	if index := slices.Index(schemaNames, "$user"); index >= 0 {
-		schemaNames[index] = source.User
-	}
-	names.scope = database.NewScope(schemaNames)
-	names.key = binary.AppendUvarint(binary.LittleEndian.AppendUint32(nil, database.OID), uint64(len(names.scope.SearchPath)))
-	for _, schema := range names.scope.SearchPath {
-		names.key = binary.LittleEndian.AppendUint32(names.key, schema)
-	}
-	return nil
-}
-
 // Describe compiles statement without running it.
 func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.Description, error) {
 	defer e.endStatement()
@@ -176,7 +144,9 @@ func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.
 // endStatement drops the references to the request.
 func (e *Executor) endStatement() {
 	e.statement, e.planInputs, e.delivery.results, e.sequences.inputs.Logged = nil, lower.Inputs{}, nil, nil
-	e.hasAccess = false
+	if e.hasAccess, e.notifications = false, (notificationList{}); e.names.definer != 0 {
+		e.names.definer, e.names.key = 0, nil
+	}
 	e.routines.Reset()
 	clear(e.literalBuffer)
 	clear(e.valueBuffer)
@@ -190,8 +160,11 @@ func (e *Executor) Run(statement *query.Statement, inputs *Inputs, results query
 	if err = e.startStatement(statement, inputs); err == nil {
 		outcome, err = e.runStatement(results)
 	}
+	if err == nil {
+		err = e.storeNotifications()
+	}
 	if err = e.sequences.finish(err); err != nil {
-		outcome, err = query.Outcome{}, e.explainError(err)
+		outcome, err = query.Outcome{}, e.hideUnreadableValues(e.explainError(err))
 	}
 	e.Violations.endStatement()
 	outcome.Effects = e.effects
@@ -206,6 +179,9 @@ func (e *Executor) getEffects() *query.Effects {
 }
 
 func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, error) {
+	if e.names.user == "" && e.names.database == query.DefaultDatabase {
+		return e.runMaintenance(results)
+	}
 	plan, node, err := e.prepareStatement()
 	switch {
 	case err != nil || plan.compiledPlan == nil && node == nil:
@@ -221,6 +197,9 @@ func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, erro
 	}
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_CopyStmt:
+		if err := e.checkCopyPrivilege(statement.CopyStmt); err != nil {
+			return query.Outcome{}, err
+		}
 		rowCount, err := e.runCopy(statement.CopyStmt, results)
 		return query.Outcome{Tag: "COPY", RowsAffected: rowCount}, err
 	case *ast.Node_ConstraintsSetStmt:

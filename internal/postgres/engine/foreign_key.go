@@ -128,6 +128,9 @@ func (e *Executor) runStepsWithDeferredKeys(plan boundPlan, inputs *lower.Inputs
 
 // RecordChange implements rowchange.Consumer.
 func (v *ViolationRecorder) RecordChange(change *rowchange.Change) {
+	if v.watchesNotifications && change.Table.Name == catalog.PendingNotificationTableName {
+		v.hasPendingNotifications = true
+	}
 	if !v.isRecording {
 		return
 	}
@@ -288,7 +291,7 @@ func (e *Executor) listDeferrableKeys() (keys []catalog.TableConstraint) {
 
 // resolveConstraints returns the constraints with name in the first schema that has any.
 func (e *Executor) resolveConstraints(name *ast.RangeVar) (keys []catalog.TableConstraint, err error) {
-	scope, schemas := e.names.scope, e.names.scope.SearchPath
+	scope, schemas := e.names.scope, e.names.scope.ListSearchedSchemas()
 	if name.Schemaname != "" {
 		schemas = scope.NewScope([]string{name.Schemaname}).SearchPath
 	}

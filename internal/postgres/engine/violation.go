@@ -30,6 +30,8 @@ type ViolationRecorder struct {
 	// failedTable and failedRow describe the row at which a constraint has stopped the statement.
 	failedTable *catalog.Relation
 	failedRow   []query.Value
+	// While watchesNotifications is set, hasPendingNotifications records a change of their table.
+	watchesNotifications, hasPendingNotifications bool
 	keyRecorder
 }
 
@@ -61,6 +63,7 @@ func (v *ViolationRecorder) RecordFailedRow(tableName string, rowid int64, getCo
 
 func (v *ViolationRecorder) endStatement() {
 	v.failedTable, v.failedRow, v.isRecording, v.immediate = nil, nil, false, nil
+	v.watchesNotifications, v.hasPendingNotifications = false, false
 }
 
 func (e *Executor) getViolations() ddl.Violations {

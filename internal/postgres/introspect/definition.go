@@ -131,6 +131,8 @@ func (p *printer) findOperatorClass(index *catalog.Index, key *catalog.IndexKey)
 		dataType = types.AnyArray
 	case dataType.Kind == types.KindEnum:
 		dataType = types.AnyEnum
+	case dataType.Kind == types.KindRange:
+		dataType = types.AnyRange
 	case dataType == types.Varchar:
 		dataType = types.Text
 	case dataType == types.CIDR:

@@ -93,6 +93,9 @@ func init() {
 				return database.Comment
 			}
 		}
+		if role := c.session.GetCatalog().Roles.FindByOID(c.getOID(0)); role != nil && c.getText(1) == "pg_authid" {
+			return role.Comment
+		}
 		return nil
 	})
 	implement("pg_index_column_has_property", findIndexProperty)
@@ -108,8 +111,12 @@ func init() {
 	// No object of these kinds exists.
 	implementConstant(`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
 		pg_get_statisticsobjdef_expressions pg_get_function_sqlbody pg_get_replica_identity_index pg_partition_root pg_statistics_obj_is_visible`, nil)
-	implementConstant("pg_is_in_recovery pg_is_other_temp_schema", false)
-	implementConstant("pg_my_temp_schema", 0)
+	implementConstant("pg_is_in_recovery", false)
+	implement("pg_my_temp_schema", func(c *call) any { return c.scope.TemporarySchema })
+	implement("pg_is_other_temp_schema", func(c *call) any {
+		schema := c.scope.FindSchemaByOID(c.getOID(0))
+		return schema != nil && schema.SessionID != 0 && schema.OID != c.scope.TemporarySchema
+	})
 	implementConstant("pg_tablespace_location", query.NewText(""))
 	implementConstant("pg_client_encoding getdatabaseencoding", "UTF8")
 	implement("pg_encoding_to_char", func(c *call) any { return query.NewText(selectValue(c.getOID(0) == utf8Encoding, "UTF8", "")) })
@@ -215,6 +222,9 @@ func findDescription(c *call) any {
 
 // readSequence returns the columns last_value and is_called.
 func readSequence(session Session, sequence *catalog.Relation) ([]query.Value, error) {
+	if !session.GetScope().Actor.HasPrivilege(sequence, catalog.PrivilegeSelect|catalog.PrivilegeUsage) {
+		return make([]query.Value, 2), nil
+	}
 	row, err := session.QueryRow("SELECT c1, c3 FROM " + sequence.GetSource())
 	if row == nil {
 		row = make([]query.Value, 2)
@@ -256,7 +266,7 @@ func implementNames() {
 	})
 	implementConstant("pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_collation_is_visible", true)
 	implement("pg_get_userbyid", func(c *call) any {
-		name := getRoleName(c.session, c.getOID(0))
+		name := getRoleName(c.scope, c.getOID(0))
 		return selectValue(name != "", name, fmt.Sprintf("unknown (OID=%d)", c.getOID(0)))
 	})
 	for _, referenceType := range []*types.Type{types.Regclass, types.Regtype, types.Regnamespace, types.Regproc, types.Regprocedure, types.Regrole, types.Regcollation} {
@@ -268,29 +278,6 @@ func implementNames() {
 			return selectValue[any](err == nil, oid, nil)
 		})
 	}
-}
-
-// implementPrivileges reports every privilege as held, because objects have none of their own.
-func implementPrivileges() {
-	implementConstant("pg_has_role has_database_privilege has_schema_privilege has_function_privilege has_type_privilege has_tablespace_privilege has_language_privilege", true)
-	implement("has_table_privilege has_sequence_privilege has_any_column_privilege", func(c *call) any {
-		return selectValue[any](c.findRelation(len(c.arguments)-2) != nil, true, nil)
-	})
-	implement("has_column_privilege", func(c *call) any { return selectValue[any](c.findRelation(len(c.arguments)-3) != nil, true, nil) })
-	implement("acldefault", func(c *call) any {
-		owner := getRoleName(c.session, c.getOID(1))
-		privileges := map[string][2]string{
-			"r": {"arwdDxtm"}, "s": {"rwU"}, "n": {"UC"}, "t": {"C"}, "L": {"rw"}, "F": {"U"}, "S": {"U"}, "p": {"sA"},
-			"d": {"CTc", "Tc"}, "f": {"X", "X"}, "l": {"U", "U"}, "T": {"U", "U"},
-		}[c.getText(0)]
-		var items []query.Value
-		for index, grantee := range slices.Backward([]string{owner, ""}) {
-			if privileges[index] != "" {
-				items = append(items, query.NewText(grantee+"="+privileges[index]+"/"+owner))
-			}
-		}
-		return types.NewArray(types.ACLItem, items)
-	})
 }
 
 func implementRowFunctions() {

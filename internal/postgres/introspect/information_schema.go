@@ -14,13 +14,13 @@ func init() {
 	define("information_schema_catalog_name", onCatalog, func(b *builder) { b.addRow("catalog_name", b.scope.Name) })
 	define("schemata", onCatalog, func(b *builder) {
 		for _, schema := range listObjects[*catalog.Schema](b) {
-			b.addRow("catalog_name", b.scope.Name, "schema_name", schema.Name, "schema_owner", getRoleName(nil, getSchemaOwner(schema)))
+			b.addRow("catalog_name", b.scope.Name, "schema_name", schema.Name, "schema_owner", b.getOwnerName(schema))
 		}
 	})
 	define("tables", onCatalog, func(b *builder) {
 		for _, relation := range b.listRelations() {
 			if isTable := relation.Kind == catalog.KindTable; isTable || relation.Kind == catalog.KindView {
-				b.addRow("table_type", selectValue(isTable, "BASE TABLE", "VIEW"), "is_insertable_into", isTable, "is_typed", false)
+				b.addRow("table_type", selectValue(b.scope.IsTemporary(relation), "LOCAL TEMPORARY", selectValue(isTable, "BASE TABLE", "VIEW")), "is_insertable_into", isTable, "is_typed", false)
 				b.setName("table", relation, relation.Name)
 			}
 		}

@@ -82,6 +82,9 @@ func locateDependents(database *catalog.Database, value query.Value) []catalog.O
 
 func locateByName(database *catalog.Database, value query.Value) (objects []catalog.Object) {
 	name := string(value.Bytes())
+	if _, extension := database.FindExtensionType(name); extension != nil {
+		objects = append(objects, extension)
+	}
 	for _, schema := range database.ListSchemas() {
 		if schema.Name == name {
 			objects = append(objects, schema)
@@ -168,17 +171,22 @@ func findRows(c *builtin.Call, table *systemTable, keyIndex int, value query.Val
 	b := &builder{printer: printer{scope: session.GetScope(), values: &c.Context}, session: session, table: table}
 	if keyIndex >= 0 && table.keys[keyIndex].locate != nil {
 		b.objects = table.keys[keyIndex].locate(b.scope.Database, value)
+		b.hideObjects()
 		generator.addRows(b)
 		sought := newHashKey(value)
 		return append(builtIns, slices.DeleteFunc(b.rows, func(row []query.Value) bool { return newHashKey(row[keyIndex]) != sought })...), b.err
 	}
 	key := cacheKey{table: table.OID, database: b.scope.OID, catalogVersion: session.GetCatalog().Version}
+	if table.Schema == catalog.InformationSchemaOID {
+		key.actor, key.temporarySchema = b.scope.Actor.GetKey(), b.scope.TemporarySchema
+	}
 	if generator.dependency == onSearchPath {
-		key.searchPath, key.formats = fmt.Sprint(b.scope.SearchPath), c.Settings
+		key.searchPath, key.formats = fmt.Sprint(b.scope.ListSearchedSchemas()), c.Settings
 	}
 	rows := cache.findRows(key)
 	if rows == nil {
 		b.objects, b.rows = catalog.ListObjects[catalog.Object](b.scope.Database), table.getBuiltIns().rows
+		b.hideObjects()
 		generator.addRows(b)
 		if rows = newRowSet(b.rows); b.err == nil && generator.dependency != onSession {
 			cache.addRows(key, rows, len(b.rows)*len(table.slotTypes))
@@ -189,10 +197,11 @@ func findRows(c *builtin.Call, table *systemTable, keyIndex int, value query.Val
 
 // cacheKey identifies all rows of a table.
 type cacheKey struct {
-	table, database catalog.OID
-	catalogVersion  uint64
-	searchPath      string
-	formats         types.Settings
+	table, database   catalog.OID
+	catalogVersion    uint64
+	searchPath, actor string
+	temporarySchema   catalog.OID
+	formats           types.Settings
 }
 
 // maxCachedValueCount bounds rowCache, at about 100 MB.

@@ -18,19 +18,12 @@ const (
 	defaultTablespaceOID   = 1663
 	internalLanguageOID    = 12
 	proceduralExtensionOID = 15000
-	// sessionUserOID is that of the role of the session's user, unless that is OwnerName.
-	sessionUserOID catalog.OID = 11
-	// The role pg_database_owner owns the schema public.
-	databaseOwnerOID catalog.OID = 6171
 )
 
 func init() {
 	define("pg_namespace", onCatalog, func(b *builder) {
 		for _, schema := range listObjects[*catalog.Schema](b) {
-			b.addRow("oid", schema.OID, "nspname", schema.Name, "nspowner", getSchemaOwner(schema))
-			if schema.OID == catalog.PublicSchemaOID { // pg_dump would otherwise revoke these.
-				b.setColumns("nspacl", []string{"pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"})
-			}
+			b.addRow("oid", schema.OID, "nspname", schema.Name, "nspowner", schema.GetOwner(), "nspacl", b.formatACL(schema, schema.ACL))
 		}
 	})
 	define("pg_type", onCatalog, addTypes)
@@ -57,7 +50,7 @@ func init() {
 	})
 	define("pg_database", onCatalog, func(b *builder) {
 		for _, database := range b.session.GetCatalog().ListDatabases() {
-			b.addRow("oid", database.OID, "datname", database.Name, "datdba", catalog.OwnerOID, "encoding", utf8Encoding, "datlocprovider", "c",
+			b.addRow("oid", database.OID, "datname", database.Name, "datdba", database.GetOwner(), "datacl", b.formatACL(database, database.ACL), "encoding", utf8Encoding, "datlocprovider", "c",
 				"datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID, "datcollate", "C", "datctype", "C")
 		}
 	})
@@ -84,20 +77,11 @@ func init() {
 			}
 		}
 	})
-	define("pg_authid", onSession, addRoles)
-	define("pg_roles", onSession, addRoles)
-	define("pg_user", onSession, func(b *builder) {
-		for _, oid := range []catalog.OID{catalog.OwnerOID, sessionUserOID} {
-			if name := getRoleName(b.session, oid); name != "" {
-				b.addRow("usename", name, "usesysid", oid, "usecreatedb", true, "usesuper", true, "userepl", true, "usebypassrls", true, "passwd", "********")
-			}
-		}
-	})
 	define("pg_settings", onSession, addSettings)
 	define("pg_tables", onCatalog, func(b *builder) {
 		for _, table := range b.listRelations() {
 			if table.Kind == catalog.KindTable {
-				b.addRow("schemaname", b.getSchemaName(table), "tablename", table.Name, "tableowner", OwnerName,
+				b.addRow("schemaname", b.getSchemaName(table), "tablename", table.Name, "tableowner", b.getOwnerName(table),
 					"hasindexes", len(b.scope.ListIndexes(table.OID)) > 0, "hasrules", false, "hastriggers", b.hasTriggers(table), "rowsecurity", false)
 			}
 		}
@@ -122,7 +106,7 @@ func init() {
 	define("pg_views", onSearchPath, func(b *builder) {
 		for _, view := range b.listRelations() {
 			if view.Kind == catalog.KindView {
-				b.addRow("schemaname", b.getSchemaName(view), "viewname", view.Name, "viewowner", OwnerName, "definition", b.formatView(view))
+				b.addRow("schemaname", b.getSchemaName(view), "viewname", view.Name, "viewowner", b.getOwnerName(view), "definition", b.formatView(view))
 			}
 		}
 	})
@@ -137,36 +121,10 @@ func init() {
 			s := sequence.Sequence
 			lastValue, err := readLastValue(b.session, sequence)
 			b.err = cmp.Or(b.err, err)
-			b.addRow("schemaname", b.getSchemaName(sequence), "sequencename", sequence.Name, "sequenceowner", OwnerName, "data_type", s.Type, "start_value", s.Start,
+			b.addRow("schemaname", b.getSchemaName(sequence), "sequencename", sequence.Name, "sequenceowner", b.getOwnerName(sequence), "data_type", s.Type, "start_value", s.Start,
 				"min_value", s.Min, "max_value", s.Max, "increment_by", s.Increment, "cycle", s.Cycles, "cache_size", s.CacheSize, "last_value", lastValue)
 		}
 	})
-}
-
-func getSchemaOwner(schema *catalog.Schema) catalog.OID {
-	return selectValue(schema.OID == catalog.PublicSchemaOID, databaseOwnerOID, catalog.OwnerOID)
-}
-
-// getRoleName returns "" if no role has the OID. session may be nil.
-func getRoleName(session Session, oid catalog.OID) string {
-	switch {
-	case oid == catalog.OwnerOID:
-		return OwnerName
-	case oid == databaseOwnerOID:
-		return "pg_database_owner"
-	case oid == sessionUserOID && session != nil && session.GetSettings().User != OwnerName:
-		return session.GetSettings().User
-	}
-	return ""
-}
-
-func addRoles(b *builder) {
-	for _, oid := range []catalog.OID{catalog.OwnerOID, sessionUserOID, databaseOwnerOID} {
-		if name, isUser := getRoleName(b.session, oid), oid != databaseOwnerOID; name != "" {
-			b.addRow("oid", oid, "rolname", name, "rolsuper", isUser, "rolinherit", true, "rolcreaterole", isUser, "rolcreatedb", isUser, "rolcanlogin", isUser,
-				"rolreplication", isUser, "rolconnlimit", -1, "rolpassword", "********", "rolbypassrls", isUser)
-		}
-	}
 }
 
 func addSettings(b *builder) {
@@ -194,6 +152,7 @@ type formatFunctions [4]catalog.OID
 
 var (
 	arrayFunctions  = formatFunctions{750, 751, 2400, 2401}
+	textFunctions   = formatFunctions{46, 47, 2414, 2415}
 	enumFunctions   = formatFunctions{3506, 3507, 3532, 3533}
 	recordFunctions = formatFunctions{2290, 2291, 2402, 2403}
 )
@@ -223,10 +182,17 @@ func addTypes(b *builder) {
 			} else {
 				b.addType(dataType, header.Schema, enumFunctions)
 			}
+		} else if dataType = types.FindExtensionType(header.Name); dataType != nil && getClass(object) == extensionClass {
+			b.addType(dataType, header.Schema, textFunctions)
+			b.setColumns("typcollation", dataType.CollationOID)
 		} else {
 			continue
 		}
+		if b.setColumns("typowner", header.GetOwner()); dataType.Kind != types.KindComposite {
+			b.setColumns("typacl", b.formatACL(object, header.ACL))
+		}
 		b.addType(dataType.Array, header.Schema, arrayFunctions)
+		b.setColumns("typowner", header.GetOwner())
 	}
 }
 

@@ -61,14 +61,18 @@ func (b *builder) hasTriggers(table *catalog.Relation) bool {
 	return hasForeignKey(table) || len(b.scope.ListReferencingKeys(table.OID)) > 0 || len(b.scope.ListTriggers(table.OID)) > 0
 }
 
+func (b *builder) getPersistence(relation *catalog.Relation) string {
+	return selectValue(b.scope.IsTemporary(relation), "t", selectValue(relation.IsUnlogged, "u", "p"))
+}
+
 func addClasses(b *builder) {
 	for _, relation := range b.listRelations() {
 		checkCount := 0
 		for _, constraint := range relation.Constraints {
 			checkCount += selectValue(constraint.Check != nil, 1, 0)
 		}
-		b.addRow("oid", relation.OID, "relname", relation.Name, "relnamespace", relation.Schema, "reltype", relation.RowType, "relowner", catalog.OwnerOID,
-			"relfilenode", relation.Storage, "reltuples", -1.0, "relhasindex", len(b.scope.ListIndexes(relation.OID)) > 0, "relpersistence", "p",
+		b.addRow("oid", relation.OID, "relname", relation.Name, "relnamespace", relation.Schema, "reltype", relation.RowType, "relowner", relation.GetOwner(), "relacl", b.formatACL(relation, relation.ACL),
+			"relfilenode", relation.Storage, "reltuples", -1.0, "relhasindex", len(b.scope.ListIndexes(relation.OID)) > 0, "relpersistence", b.getPersistence(relation),
 			"relkind", string(relation.Kind), "relnatts", len(b.listAttributes(relation)), "relchecks", checkCount, "relhasrules", relation.Kind == catalog.KindView,
 			"relhastriggers", b.hasTriggers(relation), "relispopulated", true, "relreplident", "n", "reloptions", relation.Options)
 		if relation.Kind == catalog.KindTable {
@@ -126,12 +130,15 @@ func addAttributes(b *builder) {
 				continue
 			}
 			dataType := b.scope.GetType(column.Type)
-			similarType := selectValue(column.Type < catalog.FirstUserOID, dataType, selectValue(dataType.Length < 0, types.Text, types.Int4))
+			similarType := selectValue(!catalog.IsDroppable(column.Type), dataType, selectValue(dataType.Length < 0, types.Text, types.Int4))
 			layout := typeTable.getBuiltIns().findRows(0, query.NewInteger(int64(similarType.OID)))[0]
 			b.setColumns("atttypid", column.Type, "attlen", int(dataType.Length), "attndims", column.DimensionCount, "attnotnull", column.IsNotNull,
 				"attbyval", layout[typeTable.indexByName["typbyval"]], "attalign", layout[typeTable.indexByName["typalign"]],
 				"attstorage", layout[typeTable.indexByName["typstorage"]], "atthasdef", column.DefaultOID != 0, "attidentity", string(column.Identity),
 				"attcollation", b.getCollation(&column))
+			if len(column.ACL) > 0 {
+				b.setColumns("attacl", b.formatACL(relation, column.ACL))
+			}
 			if column.Generated != nil {
 				b.setColumns("attgenerated", selectValue(column.IsVirtual, "v", "s"))
 			}
@@ -245,6 +252,9 @@ func addDependencies(b *builder) {
 	addRoutineDependencies(b)
 	for _, extension := range listObjects[*catalog.Extension](b) {
 		b.addDependency(address{extensionClass, extension.OID, 0}, address{schemaClass, extension.Schema, 0}, "n")
+		for _, oid := range extension.ListTypeOIDs() {
+			b.addDependency(address{typeClass, oid, 0}, address{extensionClass, extension.OID, 0}, "e")
+		}
 	}
 	for _, enum := range listObjects[*catalog.UserType](b) {
 		b.addDependency(address{typeClass, enum.OID, 0}, address{schemaClass, enum.Schema, 0}, "n")
@@ -290,7 +300,7 @@ func addRelationDependencies(b *builder, relation *catalog.Relation) {
 	}
 	for _, column := range relation.ListColumns() {
 		attribute := address{relationClass, relation.OID, column.Number}
-		if column.Type >= catalog.FirstUserOID {
+		if catalog.IsDroppable(column.Type) {
 			b.addDependency(attribute, address{typeClass, column.Type, 0}, "n")
 		}
 		if column.DefaultOID != 0 {

@@ -22,9 +22,6 @@ type Session interface {
 	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)
 }
 
-// OwnerName is the name of the only role, which owns every object.
-const OwnerName = "postgres"
-
 // Resolver implements types.Catalog for the current value of Scope.
 type Resolver struct{ Scope *catalog.Scope }
 
@@ -79,8 +76,8 @@ func (r Resolver) resolveSimpleName(referenceType *types.Type, name string) (typ
 		}
 		return 0, query.NewSQLError(sqlstate.InvalidSchemaName, `schema "%s" does not exist`, name)
 	case types.Regrole:
-		if name == OwnerName {
-			return catalog.OwnerOID, nil
+		if oid, exists := findRoleOID(*r.Scope, name); exists {
+			return oid, nil
 		}
 		return 0, query.NewSQLError(sqlstate.UndefinedObject, `role "%s" does not exist`, name)
 	case types.Regcollation:
@@ -131,7 +128,7 @@ func (r Resolver) FormatObject(referenceType *types.Type, oid types.OID) string 
 	case referenceType == types.Regnamespace && scope.FindSchemaByOID(oid) != nil:
 		return types.QuoteIdentifier(scope.FindSchemaByOID(oid).Name)
 	case referenceType == types.Regrole:
-		return getRoleName(nil, oid)
+		return selectValue(getRoleName(scope, oid) != "", types.QuoteIdentifier(getRoleName(scope, oid)), "")
 	case referenceType == types.Regcollation && catalog.CollationNames[oid] != "":
 		return types.QuoteIdentifier(catalog.CollationNames[oid])
 	case (referenceType == types.Regproc || referenceType == types.Regprocedure) && scope.FindRoutineByOID(oid) != nil:
@@ -148,7 +145,7 @@ func (r Resolver) FormatObject(referenceType *types.Type, oid types.OID) string 
 
 // formatTypeWithoutModifier differs from a modifier of -1, which must not be read back as a length of 1.
 func formatTypeWithoutModifier(scope catalog.Scope, oid types.OID) string {
-	if builtIn := types.FindByOID(oid); builtIn != nil {
+	if builtIn := types.FindByOID(oid); builtIn != nil && builtIn.Extension == "" {
 		return builtIn.SQLName
 	}
 	return scope.FormatType(oid, types.NoModifier)

@@ -81,7 +81,7 @@ func addRoutines(b *builder) {
 			}
 			allTypes, modes, names = append(allTypes, parameter.Type), append(modes, string(parameter.Mode)), append(names, parameter.Name)
 		}
-		b.addRow("oid", routine.OID, "proname", routine.Name, "pronamespace", routine.Schema, "proowner", catalog.OwnerOID, "prolang", languageOIDs[routine.Language],
+		b.addRow("oid", routine.OID, "proname", routine.Name, "pronamespace", routine.Schema, "proowner", routine.GetOwner(), "proacl", b.formatACL(routine, routine.ACL), "prolang", languageOIDs[routine.Language],
 			"procost", 100.0, "prorows", selectValue(routine.ReturnsSet, 1000.0, 0), "prokind", "f", "prosecdef", routine.IsSecurityDefiner,
 			"proisstrict", routine.IsStrict, "proretset", routine.ReturnsSet, "provolatile", routine.Volatility, "proparallel", routine.Parallelism,
 			"pronargs", len(inputTypes), "pronargdefaults", len(defaults), "prorettype", routine.Result, "proargtypes", inputTypes,
@@ -134,7 +134,7 @@ func addRoutineDependencies(b *builder) {
 func addStandardRoutines(b *builder) {
 	for _, routine := range listObjects[*catalog.Routine](b) {
 		schema, result := b.getSchemaName(routine), b.scope.GetType(routine.Result)
-		dataType := selectValue(result.Element != nil, "ARRAY", selectValue(result.OID >= catalog.FirstUserOID, "USER-DEFINED", result.SQLName))
+		dataType := selectValue(result.Element != nil, "ARRAY", selectValue(catalog.IsDroppable(result.OID), "USER-DEFINED", result.SQLName))
 		b.addRow("specific_catalog", b.scope.Name, "specific_schema", schema, "specific_name", fmt.Sprintf("%s_%d", routine.Name, routine.OID),
 			"routine_catalog", b.scope.Name, "routine_schema", schema, "routine_name", routine.Name, "routine_type", "FUNCTION", "data_type", dataType,
 			"type_udt_name", result.Name, "routine_body", selectValue(routine.Language == catalog.LanguageSQL, "SQL", "EXTERNAL"),

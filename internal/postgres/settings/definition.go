@@ -31,7 +31,6 @@ const (
 	timeZone               = "timezone"
 	clientMinMessages      = "client_min_messages"
 	inHotStandby           = "in_hot_standby"
-	sessionAuthorization   = "session_authorization"
 )
 
 // The values of TransactionIsolation that code distinguishes.
@@ -129,7 +128,8 @@ var postgresDefinitions = sharedDefinitions.extend(definitionTable{
 	"bytea_output":              {"", "hex", requireChoice("hex", "escape")},
 	"check_function_bodies":     {"", "on", normalizeBool},
 
-	sessionAuthorization:        {"", "", nil},
+	SessionAuthorization:        {"", "", keepValue},
+	Role:                        {"", "none", keepValue},
 	"server_version":            {"server_version", PostgresServerVersion, nil},
 	"server_version_num":        {"", "180000", nil},
 	"block_size":                {"", "8192", nil},
@@ -150,7 +150,6 @@ var postgresDefinitions = sharedDefinitions.extend(definitionTable{
 	"lc_numeric":                  {"", "C", requireValue("C")},
 	"lc_time":                     {"", "C", requireValue("C")},
 	"quote_all_identifiers":       {"", "off", requireValue("off", "false")},
-	"role":                        {"", "none", requireValue("none")},
 	"session_replication_role":    {"", "origin", requireValue("origin")},
 	"transaction_timeout":         {"", "0", requireValue("0")},
 	"transform_null_equals":       {"", "off", requireValue("off", "false")},
@@ -215,6 +214,8 @@ func (t definitionTable) findValue(name string, findChanged func(name string) (s
 func (t definitionTable) normalizeValue(name, value string, isPostgres bool) (string, error) {
 	setting, found := t[name]
 	switch {
+	case isInternal(name):
+		return value, nil
 	case !found && (!strings.Contains(name, ".") || strings.HasPrefix(name, "quorate.")):
 		return "", newUnknownSettingError(name)
 	case !found:

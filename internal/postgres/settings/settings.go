@@ -45,8 +45,8 @@ func (s *Settings) GetValue(name string) (string, error) {
 		return formatBool(!s.login.IsLeader()), nil
 	case name == TransactionReadOnly:
 		return formatBool(s.Current.IsReadOnly || !s.login.IsLeader()), nil
-	case s.IsPostgres() && name == sessionAuthorization:
-		return s.login.User, nil
+	case s.IsPostgres() && name == SessionAuthorization:
+		return GetSessionUser(s.Current.GetStatementSettings()), nil
 	case s.IsPostgres():
 	case name == timeZone:
 		return query.DefaultTimeZone, nil
@@ -67,11 +67,10 @@ func (s *Settings) SetValue(name, value string, isLocal bool) error {
 	if name == timeZone && strings.EqualFold(value, "local") {
 		return s.ResetValue(timeZone, isLocal)
 	}
-	if s.IsPostgres() && (name == "role" && value != "none" || name == sessionAuthorization) {
-		if value != s.login.User {
-			return query.NewSQLError(sqlstate.FeatureNotSupported, "cannot act as %.64q: a session has only the user that authenticated", value)
+	if role, _ := s.Current.findChangedValue(Role); name == SessionAuthorization && role != "" {
+		if err := s.storeValue(Role, "none", isLocal); err != nil {
+			return err
 		}
-		return nil
 	}
 	normalized, err := s.definitions.normalizeValue(name, value, s.IsPostgres())
 	if err != nil {
@@ -86,7 +85,9 @@ func (s *Settings) storeValue(name, value string, isLocal bool) error {
 		return nil
 	}
 	next, maxBytes := s.Current.setValue(strings.Clone(name), strings.Clone(value), isLocal), maxSettingBytes
-	if s.IsPostgres() {
+	if isInternal(name) {
+		maxBytes = maxInternalSettingBytes
+	} else if s.IsPostgres() {
 		maxBytes = maxPostgresSettingBytes
 	}
 	if len(name)+len(value) > maxBytes || len(next.sessionValues)+len(next.localValues) > maxSettingCount {
@@ -98,14 +99,16 @@ func (s *Settings) storeValue(name, value string, isLocal bool) error {
 }
 
 // ResetValue restores the value that a setting had at the start of the session. An empty name
-// stands for all settings but the modes of the transaction.
+// stands for all settings but the role and the modes of the transaction.
 func (s *Settings) ResetValue(name string, isLocal bool) error {
 	if name == "" {
 		previous := s.Current
 		s.Current = s.initial
-		for name, value := range previous.localValues {
-			if isTransactionMode(name) {
-				s.Current = s.Current.setValue(name, value, true)
+		for index, values := range [...]map[string]string{previous.sessionValues, previous.localValues} {
+			for name, value := range values {
+				if survivesResetAll(name) {
+					s.Current = s.Current.setValue(name, value, index == 1)
+				}
 			}
 		}
 		return nil

@@ -40,7 +40,7 @@ func TestStatementCarriesSessionAndLocalValues(t *testing.T) {
 		t.Errorf("settings %+v with the formats %+v lack a value", sent, formats)
 	}
 	s.EndTransaction(true)
-	for name, expected := range map[string]string{"intervalstyle": "postgres", TransactionIsolation: readCommitted, sessionAuthorization: "clerk"} {
+	for name, expected := range map[string]string{"intervalstyle": "postgres", TransactionIsolation: readCommitted, SessionAuthorization: "clerk"} {
 		if actual, _ := GetValue(s.Current.GetStatementSettings(), name); actual != expected {
 			t.Errorf("%s = %q after the transaction, expected %q", name, actual, expected)
 		}

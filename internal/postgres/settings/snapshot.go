@@ -30,6 +30,8 @@ type Snapshot struct {
 	// ClientTimeZone applies to query.DefaultDatabase. It is the zone other than UTC that the driver asked for at
 	// startup, until the client selects UTC. While it is set, a statement that depends on the time zone must fail.
 	ClientTimeZone string
+	// TemporarySchema and ListenedChannels are the values of the internal settings.
+	TemporarySchema, ListenedChannels string
 	// minMessageLevel is an index in messageLevels.
 	minMessageLevel int
 
@@ -60,6 +62,7 @@ func (s *Settings) newSnapshot(sessionValues, localValues map[string]string) *Sn
 	next.StatementTimeout, next.LockTimeout = getDuration(statementTimeout), getDuration(lockTimeout)
 	next.IdleTransactionTimeout, next.IdleSessionTimeout = getDuration(idleTransactionTimeout), getDuration(idleSessionTimeout)
 	next.BlockingTimeout = parseBlockingTimeout(getValue(BlockingTimeout))
+	next.TemporarySchema, next.ListenedChannels = getValue(TemporarySchema), getValue(ListenedChannels)
 	next.IsBatched = getValue(batched) == "on"
 	next.minMessageLevel = findMessageLevel(getValue(clientMinMessages))
 	if zone := getValue(timeZone); zone != query.DefaultTimeZone && !s.IsPostgres() {
@@ -120,7 +123,9 @@ func (s *Snapshot) setValue(name, value string, isLocal bool) *Snapshot {
 	sessionValues, localValues := s.sessionValues, maps.Collect(maps.All(s.localValues))
 	if !isLocal {
 		sessionValues = maps.Collect(maps.All(sessionValues))
-		sessionValues[name] = value
+		if sessionValues[name] = value; value == "" && isInternal(name) {
+			delete(sessionValues, name)
+		}
 		delete(localValues, name)
 		return s.owner.newSnapshot(sessionValues, localValues)
 	}

@@ -22,8 +22,8 @@ func GetDisplayName(name string) string { return cmp.Or(postgresDefinitions[name
 // GetValue returns the result of current_setting in a statement.
 func GetValue(s *query.Settings, name string) (value string, found bool) {
 	switch name {
-	case sessionAuthorization:
-		return s.User, true
+	case SessionAuthorization:
+		return GetSessionUser(s), true
 	case inHotStandby:
 		return "off", true
 	}

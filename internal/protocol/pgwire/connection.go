@@ -60,6 +60,9 @@ type connection struct {
 	settings *settings.Settings
 	session  clientsession.Session
 
+	subscription           subscription
+	retainsTemporarySchema bool
+
 	statements statementTable
 	portals    portalTable
 	queue      queue
@@ -97,6 +100,7 @@ func (c *connection) serveClient() {
 		c.closePortalsAfter(0)
 		c.endTransaction(false)
 		c.session.ReleaseSessionLocks()
+		c.releaseSessionState()
 		c.splitTrigger.discardParts()
 		c.statements.removeAllStatements()
 		c.server.sessionCount.Add(-1)
@@ -129,6 +133,9 @@ func (c *connection) serveMessages() error {
 			err = c.handleMessage(messageType, body)
 		}
 		if err != nil {
+			if query.ConvertError(err).Code == sqlstate.AdminShutdown { // The session has lost its temporary objects.
+				err = convertToFatal(err)
+			}
 			if fatal := c.reportError(err); fatal != nil {
 				return fatal
 			}
@@ -139,6 +146,9 @@ func (c *connection) serveMessages() error {
 			}
 		}
 		if messageType == 'S' || messageType == 'Q' || messageType == 'F' {
+			if fatal := c.completeSessionState(); fatal != nil {
+				return fatal
+			}
 			c.endRequest()
 		}
 	}
@@ -179,6 +189,10 @@ func (c *connection) handleMessage(messageType byte, body []byte) error {
 func (c *connection) readMessage() (messageType byte, body []byte, err error) {
 	if c.session.NeedsMaintenance() {
 		if err := c.waitWithCursors(); err != nil {
+			return 0, nil, c.convertReadError(err)
+		}
+	} else if c.subscription.channels != "" && !c.isBusy() && c.session.Status() == clientsession.StatusIdle {
+		if err := c.waitWithNotifications(); err != nil {
 			return 0, nil, c.convertReadError(err)
 		}
 	}

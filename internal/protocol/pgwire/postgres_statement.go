@@ -40,7 +40,7 @@ func (c *connection) buildPostgresStatement(run *execution, values []query.Value
 		}
 	}
 	if run.copy != nil && run.Kind == command.KindCopyFrom {
-		values, sql.ParameterTypes = run.copy.appendParameters(values[:start]), nil
+		values, sql.ParameterTypes, sql.Load = run.copy.appendParameters(values[:start]), nil, run.copy.load
 	}
 	sql.Parameters = values[start:]
 	return sql, values

@@ -51,6 +51,9 @@ type Options struct {
 	MaxConnections int
 	// AdvisoryLocks, if set, serves the advisory locks of PostgreSQL databases.
 	AdvisoryLocks service.AdvisoryLocks
+	// Notifications, if set, serves LISTEN. Without TemporarySchemas, nothing removes temporary tables.
+	Notifications    service.Notifications
+	TemporarySchemas service.TemporarySchemas
 	// TemporaryDirectory, if set, receives the rows that portals read ahead while memory is scarce.
 	TemporaryDirectory string
 }

@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"cmp"
+
 	"quorate/internal/clientsession"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/wire"
@@ -38,7 +40,15 @@ func (c *connection) executeSessionCommand(run *execution) (err error) {
 	case command.KindCommit, command.KindRollback:
 		tag, err = c.endBlock(&run.Command)
 	case command.KindSet:
-		err = c.changeSettings(run.Changes)
+		if err = c.changeSettings(run.Changes); err == nil {
+			err = c.checkRoleChange(run.Changes)
+		}
+	case command.KindListen:
+		err = c.executeListen(run.Name)
+	case command.KindUnlisten:
+		err = c.executeUnlisten(run.Name)
+	case command.KindDiscardTemporary:
+		err = c.discardTemporaryObjects()
 	case command.KindPrepare:
 		err = c.executePrepare(run)
 	case command.KindDeallocate:
@@ -95,7 +105,14 @@ func (c *connection) endBlock(end *command.Command) (tag string, err error) {
 		c.appendWarning(sqlstate.NoActiveTransaction, "there is no transaction in progress")
 	}
 	if tag = "ROLLBACK"; end.Kind == command.KindCommit && status != clientsession.StatusFailed {
-		tag, err = "COMMIT", c.commitTransaction()
+		if tag, err = "COMMIT", c.subscribeToChannels(); err == nil {
+			err = c.commitTransaction()
+		} else {
+			c.session.RestoreStatus(clientsession.StatusIdle) // COMMIT ends the block even if it fails.
+		}
+		if err == nil {
+			err = c.maintainTemporarySchema()
+		}
 	} else if err = c.runQueueBeforeRollback(); err == nil {
 		c.endTransaction(false)
 	}
@@ -125,5 +142,5 @@ func (c *connection) discardSession() error {
 		return err
 	}
 	c.closePortalsAfter(0)
-	return c.deallocateStatements("")
+	return cmp.Or(c.deallocateStatements(""), c.discardPostgresState())
 }

@@ -193,7 +193,11 @@ func (c *connection) selectDatabase(name string) (string, error) {
 	if err := cmp.Or(c.checkMembership(), c.authorizeUser(false)); err != nil {
 		return "", err
 	}
-	err := service.CheckDatabase(c.ctx, c.server.node, name)
+	probe := query.Statement{SQL: "SELECT 1", Analysis: query.Analysis{IsKnown: true, Verb: query.VerbSelect}, Settings: query.NewSettings(name, c.user, nil)}
+	description, err := c.server.node.Describe(c.ctx, &probe) // It also checks the privilege CONNECT.
+	if err == nil && !description.ReturnsRows || err != nil && query.ConvertError(err).Code == "" {
+		err = cmp.Or(service.CheckDatabase(c.ctx, c.server.node, name), err)
+	}
 	switch {
 	case err == nil:
 		return name, nil

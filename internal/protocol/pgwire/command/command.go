@@ -39,6 +39,7 @@ const (
 	KindDeallocate
 	KindDiscardAll
 	KindDiscardSequences
+	KindDiscardTemporary
 	// KindClose closes one cursor or all.
 	KindClose
 	// KindIgnored is a command that has nothing to act on, such as UNLISTEN.
@@ -53,6 +54,8 @@ const (
 	// KindFetch includes MOVE.
 	KindFetch
 	KindCopyFrom
+	KindListen
+	KindUnlisten
 	// KindAdvisoryLock is a SELECT of only one call of an advisory lock function.
 	KindAdvisoryLock
 )
@@ -80,7 +83,7 @@ type Command struct {
 	// Postgres is set if the command is in the dialect of a PostgreSQL database and has SQL or a cursor.
 	Postgres *PostgresCommand
 
-	// Name is the savepoint, prepared statement or cursor. It is empty for ALL.
+	// Name is the savepoint, prepared statement, cursor or channel. It is empty for ALL.
 	Name string
 	// Changes holds the effects of KindSet, or the modes of KindBegin.
 	Changes []query.SettingChange

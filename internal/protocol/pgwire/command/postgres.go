@@ -61,6 +61,12 @@ func ParsePostgres(statement string) (Command, error) {
 		return p.parsePrepare(statement)
 	case verb.Is("EXECUTE"):
 		command = Command{Kind: KindExecute, Name: p.parseIdentifier(), Postgres: &PostgresCommand{Operands: p.parseOperands(statement)}}
+	case verb.Is("LISTEN"):
+		command = Command{Kind: KindListen, Tag: "LISTEN", Name: p.parseIdentifier()}
+	case verb.Is("UNLISTEN"):
+		if command = (Command{Kind: KindUnlisten, Tag: "UNLISTEN"}); !p.acceptToken("*") {
+			command.Name = p.parseIdentifier()
+		}
 	case verb.Is("DECLARE"):
 		return p.parseDeclare(statement)
 	case verb.IsAny("FETCH", "MOVE"):
@@ -89,6 +95,10 @@ func explainRefusal(statement string) error {
 
 func classifyPostgresSQL(statement string) (Command, error) {
 	details := &PostgresCommand{Summary: scan.Classify(statement)}
+	changesSession := details.ChangesSchema && changesTemporaryRoutine(statement)
+	if changesSession {
+		details.ChangesSchema, details.MayWrite = false, false
+	}
 	command := Command{
 		SQL: statement, Postgres: details, IsWrite: details.MayWrite, ChangesSchema: details.ChangesSchema, LocksRows: details.LocksRows,
 		ReturnsRows: details.Verb == query.VerbSelect || details.Verb == query.VerbExplain,
@@ -102,7 +112,7 @@ func classifyPostgresSQL(statement string) (Command, error) {
 		command.IsWrite = !isAccessShareLock(statement)
 	}
 	details.NeedsOwnTransaction = (verb.IsWord("create") || verb.IsWord("drop")) && token.IsWord("database")
-	details.MayChangeSettings = verb.IsWord("do") || verb.IsWord("call")
+	details.MayChangeSettings = changesSession || verb.IsWord("do") || verb.IsWord("call")
 	hasOwnParameters := false // A routine's body refers to the routine's parameters.
 	for ; token.Kind != scan.End; token = scanner.Next() {
 		switch {
@@ -123,6 +133,22 @@ func classifyPostgresSQL(statement string) (Command, error) {
 	}
 	command.ReturnsRows = command.ReturnsRows || verb.IsWord("call")
 	return command, nil
+}
+
+// changesTemporaryRoutine reports whether statement creates or drops a function in pg_temp, which only the session has.
+func changesTemporaryRoutine(statement string) bool {
+	p := newParser(statement, true)
+	if !p.acceptSequence("CREATE", "FUNCTION") && !p.acceptSequence("CREATE", "OR", "REPLACE", "FUNCTION") && !p.acceptSequence("DROP", "FUNCTION") {
+		return false
+	}
+	p.acceptSequence("IF", "EXISTS")
+	return p.parseIdentifier() == "pg_temp" && p.token.Is(".")
+}
+
+// NewDiscardTemplate returns the statement that drops the temporary schema of a session.
+func NewDiscardTemplate() *Template {
+	summary := scan.Summary{Analysis: query.Analysis{IsKnown: true, Verb: query.VerbDrop, MayWrite: true, ChangesSchema: true}}
+	return &Template{Command: Command{SQL: "DISCARD TEMP", IsWrite: true, ChangesSchema: true, Postgres: &PostgresCommand{Summary: summary}}}
 }
 
 func isAccessShareLock(statement string) bool {

@@ -33,7 +33,7 @@ func (p *parser) parseSessionCommand(verb syntax.Token) Command {
 		return p.parseSavepoint(KindRelease, "RELEASE", "RELEASE ")
 	case verb.Is("SET"):
 		return p.parseSet()
-	case verb.Is("RESET") && (p.acceptSequence("SESSION", "AUTHORIZATION") || p.acceptToken("ROLE")):
+	case verb.Is("RESET") && !p.isPostgres && (p.acceptSequence("SESSION", "AUTHORIZATION") || p.acceptToken("ROLE")):
 		return Command{Kind: KindIgnored, Tag: "RESET"}
 	case verb.Is("RESET"):
 		return Command{Kind: KindSet, Tag: "RESET", Changes: []query.SettingChange{{Name: p.parseSettingName(), IsReset: true}}}
@@ -60,13 +60,13 @@ func (p *parser) parseChain() bool {
 	return p.isPostgres && !p.acceptSequence("AND", "NO", "CHAIN") && p.acceptSequence("AND", "CHAIN")
 }
 
-// parseDiscard relies on a session having no temporary tables and no outdated plans.
+// parseDiscard relies on a session having no outdated plans.
 func (p *parser) parseDiscard() Command {
 	switch {
 	case p.acceptToken("ALL"):
 		return Command{Kind: KindDiscardAll, Tag: "DISCARD ALL"}
 	case p.acceptToken("TEMP", "TEMPORARY"):
-		return Command{Kind: KindIgnored, Tag: "DISCARD TEMP"}
+		return Command{Kind: KindDiscardTemporary, Tag: "DISCARD TEMP"}
 	case p.acceptToken("SEQUENCES"):
 		return Command{Kind: KindDiscardSequences, Tag: "DISCARD SEQUENCES"}
 	}

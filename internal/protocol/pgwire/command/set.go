@@ -45,14 +45,14 @@ func (p *parser) parseSet() Command {
 	if p.acceptSequence("SESSION", "CHARACTERISTICS", "AS", "TRANSACTION") {
 		return p.parseTransactionModes(command, settings.DefaultPrefix)
 	}
-	if p.acceptSequence("SESSION", "AUTHORIZATION", "DEFAULT") || p.acceptSequence("ROLE", "NONE") {
+	if !p.isPostgres && (p.acceptSequence("SESSION", "AUTHORIZATION", "DEFAULT") || p.acceptSequence("ROLE", "NONE")) {
 		return Command{Kind: KindIgnored, Tag: "SET"} // A session always has the user that authenticated.
 	}
 	change := query.SettingChange{IsLocal: !p.acceptToken("SESSION") && p.acceptToken("LOCAL")}
 	if p.acceptToken("TRANSACTION") {
 		return p.parseTransactionModes(command, "")
 	}
-	hasKeywordName := p.token.IsAny("TIME", "NAMES") || p.isPostgres && p.token.IsAny("SCHEMA", "ROLE", "AUTHORIZATION")
+	hasKeywordName := p.token.IsAny("TIME", "NAMES") || p.isPostgres && p.token.IsAny("SCHEMA", "ROLE", "SESSION", "AUTHORIZATION")
 	change.Name = p.parseSettingName()
 	p.requireCondition(change.Name != "" && (p.acceptToken("=", "TO") || hasKeywordName))
 	if change.IsReset = p.acceptToken("DEFAULT"); !change.IsReset {
