@@ -3,9 +3,11 @@ package clientsession
 import (
 	"context"
 	"strings"
+	"time"
 
 	"quorate/internal/postgres/settings"
 	"quorate/internal/query"
+	"quorate/internal/service"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -88,6 +90,19 @@ func (s *Session) sendSavepointCommand(ctx context.Context, index int, statement
 		_, err = s.sendStatement(ctx, statement, nil, true)
 	}
 	return err
+}
+
+// releaseSavepointLocks follows an error. As in PostgreSQL, the locks since the innermost savepoint do not last until ROLLBACK TO.
+func (s *Session) releaseSavepointLocks(ctx context.Context) {
+	const releaseTimeout = time.Second
+	p := &s.savepoints
+	if s.transaction == nil || p.sentCount < p.Len() || s.isolation != service.IsolationReadCommitted || !s.Settings.IsPostgres() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout) // A cancellation may be the error.
+	defer cancel()
+	s.BufferActiveCursor()
+	_, _ = s.sendStatement(ctx, &query.Statement{SQL: "ROLLBACK TO " + p.Get(p.Len()-1).sql}, nil, true) // The client's own command repeats it.
 }
 
 // ReleaseSavepoint handles statement, the RELEASE of the savepoint at index. s must be open unless IsSavepointLocal.

@@ -205,7 +205,7 @@ func (s *Session) End(isCommitted bool) {
 
 // Fail applies PostgreSQL's rule for any error: an implicit transaction ends, and a block accepts only its end or
 // ROLLBACK TO.
-func (s *Session) Fail() {
+func (s *Session) Fail(ctx context.Context) {
 	if s.status != StatusFailed {
 		s.isReadOnly = s.Settings.Current.IsReadOnly
 	}
@@ -219,6 +219,7 @@ func (s *Session) Fail() {
 		s.status, s.failure = StatusFailed, errInFailedTransaction
 		innermost := s.savepoints.Get(s.savepoints.Len() - 1)
 		s.Settings.Current = innermost.settings
+		s.releaseSavepointLocks(ctx)
 		s.releaseTransactionLocks(innermost.lockCount)
 	}
 	s.effects.settingChanges = nil

@@ -98,11 +98,11 @@ func TestSavepointsTravelOnlyBeforeAStatementOfTheTransaction(t *testing.T) {
 	require.NoError(t, s.ReleaseSavepoint(t.Context(), s.FindSavepoint("c"), &query.Statement{SQL: "RELEASE c"}))
 	require.NoError(t, s.Open(t.Context(), service.TransactionOptions{}))
 	second := runSQL(t, s, "INSERT")
-	s.Fail()
+	s.Fail(t.Context())
 	_, err := s.RollBackTo(t.Context(), s.FindSavepoint("a"), &query.Statement{SQL: "ROLLBACK TO a"})
 	require.NoError(t, err)
 	runSQL(t, s, "UPDATE")
-	const expected = "local; SELECT; SAVEPOINT a; SAVEPOINT b; INSERT; ROLLBACK TO a; UPDATE"
+	const expected = "local; SELECT; SAVEPOINT a; SAVEPOINT b; INSERT; ROLLBACK TO SAVEPOINT b; ROLLBACK TO a; UPDATE"
 	if actual := strings.Join(database.calls, "; "); actual != expected {
 		t.Errorf("calls %q, expected %q", actual, expected)
 	}

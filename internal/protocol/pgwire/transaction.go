@@ -189,7 +189,7 @@ func (c *connection) reportError(err error) error {
 	if c.session.Status() == clientsession.StatusIdle {
 		c.endTransaction(false)
 	} else {
-		c.session.Fail()
+		c.session.Fail(c.ctx)
 	}
 	c.splitTrigger.discardParts()
 	c.isSkipping, c.portals.undescribed = true, nil

@@ -2,12 +2,13 @@ package database
 
 import (
 	"errors"
+	"slices"
+
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/readset"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
-	"slices"
 )
 
 // SuspendedTransaction is a transaction of session.ModeSpeculative that occupies no Connection: a pinned version
@@ -34,6 +35,46 @@ func (t *SuspendedTransaction) Release() {
 	*t = SuspendedTransaction{}
 }
 
+// Mark is an earlier state of a SuspendedTransaction. The zero value, and a mark of a released transaction, are invalid.
+type Mark struct {
+	pages     *PrivatePages
+	depth     int
+	number    uint64
+	pageCount uint32
+	counters  sqlite.Counters
+}
+
+// SetMark returns the present state, or an invalid Mark if the transaction has changed no page. Marks nest.
+func (t *SuspendedTransaction) SetMark() Mark {
+	if t.changed == nil {
+		return Mark{}
+	}
+	depth, number := t.changed.setMark()
+	return Mark{pages: t.changed, depth: depth, number: number, pageCount: t.pageCount, counters: t.Counters()}
+}
+
+func (t *SuspendedTransaction) hasMark(mark *Mark) bool {
+	return mark.pages != nil && mark.pages == t.changed && mark.depth < len(t.changed.marks) && t.changed.marks[mark.depth].number == mark.number
+}
+
+// RollBackTo returns to mark and reports true, if that is valid. It removes the later marks.
+func (t *SuspendedTransaction) RollBackTo(mark *Mark) bool {
+	if !t.hasMark(mark) {
+		return false
+	}
+	t.changed.rollBackToMark(mark.depth)
+	t.pageCount = mark.pageCount
+	t.SetCounters(mark.counters)
+	return true
+}
+
+// ReleaseMark removes mark and the later ones, if it is valid.
+func (t *SuspendedTransaction) ReleaseMark(mark *Mark) {
+	if t.hasMark(mark) {
+		t.changed.releaseMarks(mark.depth)
+	}
+}
+
 // Suspend is Detach, but moves the transaction to suspended, which must be empty. It requires
 // session.Session.CanSuspend. After an error the transaction is lost.
 func (c *Connection) Suspend(suspended *SuspendedTransaction) (err error) {
@@ -58,6 +99,9 @@ func (c *Connection) SuspendWithoutNewChanges(suspended *SuspendedTransaction, c
 	c.movePagesTo(suspended)
 }
 
+// maxComparedPageCount keeps the time of MayHaveChanged independent of the size of the transaction.
+const maxComparedPageCount = 256
+
 // MayHaveChanged reports whether a statement that has fetched pages from the transaction could have another result
 // if the changes of the transaction were made on a later version. base is the file of its version.
 func (t *SuspendedTransaction) MayHaveChanged(pages []uint32, base *LivePages, changes *readset.ChangeIndex) bool {
@@ -67,6 +111,9 @@ func (t *SuspendedTransaction) MayHaveChanged(pages []uint32, base *LivePages, c
 	}
 	if t.changed == nil || !slices.ContainsFunc(pages, func(number uint32) bool { return t.mayHaveMovedRows(number, base) }) {
 		return false
+	}
+	if len(t.changed.slots) > maxComparedPageCount {
+		return true
 	}
 	for number := range t.changed.Numbers() { // The statement may have read rows that were on any of these pages.
 		if number != 0 && changes.MayHaveChanged(number, sequence) {

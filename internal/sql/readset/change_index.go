@@ -14,7 +14,8 @@ type ChangeIndex struct {
 	// minSequence is the first version of which all later changes are recorded.
 	minSequence atomic.Uint64
 	// slots holds, for the pages that share a slot, the last version that may lack a change.
-	slots [slotCount]atomic.Uint64
+	slots      [slotCount]atomic.Uint64
+	writeCount uint64
 }
 
 // NewChangeIndex returns an index in which every page may have changed.
@@ -33,10 +34,14 @@ func (c *ChangeIndex) StopRecording() { c.minSequence.Store(math.MaxUint64) }
 
 // RecordWrite takes a page, and the last version that lacks its new content.
 func (c *ChangeIndex) RecordWrite(number uint32, outdatedSequence uint64) {
+	c.writeCount++
 	if slot := &c.slots[number%slotCount]; slot.Load() != outdatedSequence { // A store would wait for earlier ones.
 		slot.Store(outdatedSequence)
 	}
 }
+
+// WriteCount counts the calls of RecordWrite. Only their caller may use it.
+func (c *ChangeIndex) WriteCount() uint64 { return c.writeCount }
 
 // MayHaveChanged reports whether a page may differ between the version with sequence and any later one.
 func (c *ChangeIndex) MayHaveChanged(number uint32, sequence uint64) bool {

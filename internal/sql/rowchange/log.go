@@ -25,6 +25,17 @@ type Log struct {
 	// changeCount is valid until Truncate.
 	changeCount  int
 	isIncomplete bool
+	// spool, if set, holds the first spooledBytes of the encoding, and encoded the rest.
+	spool        Spool
+	spooledBytes int
+}
+
+// Spool stores the encoding of one Log outside the memory.
+type Spool interface {
+	// WriteAt does not leave gaps.
+	WriteAt(source []byte, offset int64) (int, error)
+	// GetPrefix returns the first length bytes without a copy.
+	GetPrefix(length int) []byte
 }
 
 // The operations of a Log.
@@ -51,11 +62,30 @@ func (l *Log) Start(maxBytes int) {
 	*l = Log{recorder: l.recorder, maxBytes: maxBytes, encoded: l.encoded[:0]}
 }
 
+// SetSpool follows Start. The changes beyond its limit then go to spool, and do not make the log incomplete.
+func (l *Log) SetSpool(spool Spool) { l.spool = spool }
+
+// IsSpooled reports whether the result of Bytes belongs to the spool.
+func (l *Log) IsSpooled() bool { return l.spooledBytes > 0 }
+
+func (l *Log) flushToSpool() {
+	_, err := l.spool.WriteAt(l.encoded, int64(l.spooledBytes))
+	l.encoded, l.spooledBytes, l.isIncomplete = l.encoded[:0], l.spooledBytes+len(l.encoded), l.isIncomplete || err != nil
+}
+
 // IsRecording reports whether the last call of Start had a positive limit.
 func (l *Log) IsRecording() bool { return l.maxBytes > 0 }
 
 // Bytes returns the encoding, which is valid until the next change. It lacks changes unless isComplete is set.
-func (l *Log) Bytes() (encoded []byte, isComplete bool) { return l.encoded, !l.isIncomplete }
+func (l *Log) Bytes() (encoded []byte, isComplete bool) {
+	if !l.IsSpooled() {
+		return l.encoded, !l.isIncomplete
+	}
+	if l.flushToSpool(); l.isIncomplete {
+		return nil, false
+	}
+	return l.spool.GetPrefix(l.spooledBytes), true
+}
 
 // ChangeCount returns the number of changes since Start.
 func (l *Log) ChangeCount() int { return l.changeCount }
@@ -64,11 +94,12 @@ func (l *Log) ChangeCount() int { return l.changeCount }
 func (l *Log) MarkIncomplete() { l.isIncomplete = true }
 
 // Length implements Undoable.
-func (l *Log) Length() int { return len(l.encoded) }
+func (l *Log) Length() int { return l.spooledBytes + len(l.encoded) }
 
 // Truncate implements Undoable.
 func (l *Log) Truncate(length int) {
-	l.encoded, l.lastTable = l.encoded[:min(length, len(l.encoded))], nil
+	l.spooledBytes = min(l.spooledBytes, length)
+	l.encoded, l.lastTable = l.encoded[:min(length-l.spooledBytes, len(l.encoded))], nil
 }
 
 // RecordChange implements Consumer. It ignores rowid.SequenceTable, which the repetition of the others maintains.
@@ -76,8 +107,11 @@ func (l *Log) RecordChange(change *Change) {
 	if !l.IsRecording() || l.isIncomplete || change.Table.Name == rowid.SequenceTable {
 		return
 	}
+	if l.spool != nil && len(l.encoded) > l.maxBytes {
+		l.flushToSpool()
+	}
 	layout, err := l.recorder.GetLayout(change.Table)
-	if l.isIncomplete = err != nil || len(l.encoded) > l.maxBytes || layout.Columns[layout.RowKey[0]].Name == ""; l.isIncomplete {
+	if l.isIncomplete = l.isIncomplete || err != nil || len(l.encoded) > l.maxBytes || layout.Columns[layout.RowKey[0]].Name == ""; l.isIncomplete {
 		return
 	}
 	l.changeCount++

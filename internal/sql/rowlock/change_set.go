@@ -26,6 +26,8 @@ type ChangeSet struct {
 	Others []Request
 	// ChangesDefinition says that the write changes the definition of a table in Others.
 	ChangesDefinition bool
+	// LacksSharedKeys says that Others omits a request in ModeShared.
+	LacksSharedKeys bool
 	// Blocker is the element of Others for which Table.AdmitChanges has refused the write, or nil.
 	Blocker *Request
 	// filter is a Bloom filter of all further keys, or nil. A false match causes only a wait.
@@ -70,7 +72,7 @@ func (c *ChangeSet) Compact() {
 // addOtherToFilter keeps the uses of a key apart from its changes, because only the latter conflict with ModeShared.
 func (c *ChangeSet) addOtherToFilter(request Request) {
 	if request.Mode == ModeShared {
-		request.Key ^= useMask
+		request.Key, c.LacksSharedKeys = request.Key^useMask, true
 	}
 	c.addToFilter(request.Key)
 }

@@ -22,8 +22,11 @@ type lockCollection struct {
 	// skippingQuery is set while a query with SKIP LOCKED runs.
 	skippingQuery *lockingState
 	policy        WaitPolicy
+	// tableLocks holds the elements of ChangedRows that LockTable has added.
+	tableLocks []rowlock.Request
 	// isIncomplete says that the keys of a change could not be computed.
-	isIncomplete bool
+	isIncomplete       bool
+	writesPrivateTable bool
 }
 
 // GetWaitPolicy returns the strictest option of a locking clause since ClearChangedRows.
@@ -36,11 +39,27 @@ func (s *Session) GetFirstRowValues() []rowlock.Key { return s.locks.firstRowVal
 // StartChangeLog. Otherwise they are part of ChangedRows.
 func (s *Session) GetConflictingRows() []rowlock.Request { return s.locks.conflictingRows }
 
+// GetTableLocks returns the locks of LOCK TABLE and of schema changes since ClearChangedRows.
+func (s *Session) GetTableLocks() []rowlock.Request { return s.locks.tableLocks }
+
+// WritesPrivateTable reports whether a statement since ClearChangedRows has changed a table that the transaction has
+// created. Such a table needs no locks, and has another name if the transaction is repeated after a schema change.
+func (s *Session) WritesPrivateTable() bool { return s.locks.writesPrivateTable }
+
+func (s *Session) isPrivateTable(name string) bool {
+	isPrivate := s.transaction.traits&TraitChangesSchema != 0 && s.isLoggingChanges() && s.postgres.executor != nil && s.postgres.executor.IsPrivateTable(name)
+	s.locks.writesPrivateTable = s.locks.writesPrivateTable || isPrivate
+	return isPrivate
+}
+
 // HasAllLocks reports whether ChangedRows lacks no lock.
 func (s *Session) HasAllLocks() bool { return !s.locks.isIncomplete && !s.ChangedRows.IsApproximate() }
 
+// HasAllSharedLocks reports whether ChangedRows lacks no lock in rowlock.ModeShared.
+func (s *Session) HasAllSharedLocks() bool { return !s.locks.isIncomplete && !s.ChangedRows.LacksSharedKeys }
+
 func (s *Session) addWrittenTable(table *rowchange.Table) {
-	if s.locks.lastTable != table {
+	if s.locks.lastTable != table && !s.isPrivateTable(table.Name) {
 		s.locks.lastTable = table
 		s.ChangedRows.AddOther(rowlock.Request{Key: table.GetLockKey(), Mode: rowlock.ModeCommutative})
 	}
@@ -64,12 +83,17 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 	if s.lastRunTraits&TraitChangesSchema != 0 {
 		return
 	}
+	addShared := func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeShared}) }
+	if s.isPrivateTable(change.Table.Name) {
+		s.locks.isIncomplete = s.Changes.VisitParentValues(change, addShared) != nil || s.locks.isIncomplete
+		return
+	}
 	addExclusive := func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeExclusive}) }
 	hasFreedValue := false
 	err := cmp.Or(
 		s.Changes.VisitUniqueValues(change, rowchange.Old, true, func(key rowlock.Key) { addExclusive(key); hasFreedValue = true }),
 		s.Changes.VisitUniqueValues(change, rowchange.New, true, addExclusive),
-		s.Changes.VisitParentValues(change, func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeShared}) }))
+		s.Changes.VisitParentValues(change, addShared))
 	if hasFreedValue {
 		addExclusive(getFreedValuesKey(change.GetRowLockKey()))
 	}
@@ -105,7 +129,11 @@ func (s *Session) testLock(arguments []query.Value) (isLocked bool) {
 // LockTable implements engine.Connection.
 func (c *postgresConnection) LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error {
 	s := c.session
+	if s.isPrivateTable(name) {
+		return nil
+	}
 	key := s.Changes.GetTable(name).GetLockKey()
+	s.locks.tableLocks = append(s.locks.tableLocks, rowlock.Request{Key: key, Mode: mode})
 	if s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: mode}); failsIfLocked {
 		s.locks.policy = PolicyNoWait
 	}

@@ -25,6 +25,8 @@ type rowApplication struct {
 	generatedRowid int64
 	// isPostgres also means that no client sees a generated rowid, so it is enough that the logged one is free.
 	isPostgres bool
+	// isCommitted marks the changes of other transactions, whose rowids need no reservation.
+	isCommitted bool
 	// matchCount counts the changes of the running statement that equal change in their table and their old row.
 	matchCount int
 	sql        []byte
@@ -51,7 +53,10 @@ func (s *Session) StartChangeLog(maxBytes int) {
 	s.changeLog.Start(maxBytes)
 }
 
-func (s *Session) isLoggingChanges() bool { return s.changeLog != nil && s.changeLog.IsRecording() }
+// isLoggingChanges reports whether the session runs a statement of a transaction at read committed.
+func (s *Session) isLoggingChanges() bool {
+	return s.mode == ModeSpeculative && s.changeLog != nil && s.changeLog.IsRecording()
+}
 
 // ChangeLog is nil before StartChangeLog.
 func (s *Session) ChangeLog() *rowchange.Log { return s.changeLog }
@@ -94,8 +99,16 @@ func (s *Session) ApplyChanges(source *query.Statement, environment *Environment
 	return executor.RunWithEnvironment(source, &inputs, func() error { return s.RunWithoutActions(applyAll) })
 }
 
+// ApplyCommittedChanges is ApplyChanges for the changes of another transaction in the database of source.
+func (s *Session) ApplyCommittedChanges(source *query.Statement, environment *Environment, encoded []byte) error {
+	s.application.isCommitted = true
+	defer func() { s.application.isCommitted = false }()
+	return s.ApplyChanges(source, environment, encoded)
+}
+
 func (s *Session) applyChange(source *query.Statement) error {
 	a := &s.application
+	a.change.HasGeneratedRowid = a.change.HasGeneratedRowid && !a.isCommitted
 	layout, err := s.Changes.GetLayout(s.Changes.GetTable(a.change.Table))
 	if err != nil && s.WasInterrupted() {
 		return err

@@ -72,7 +72,7 @@ func (l lockKeyRecorder) RecordChange(change *rowchange.Change) {
 	if s.RecordsValueKeys {
 		s.recordValueKeys(change)
 	}
-	if change.Operation == sqlite.ActionInsert {
+	if change.Operation == sqlite.ActionInsert || s.isPrivateTable(change.Table.Name) {
 		return
 	}
 	key := change.GetRowLockKey()

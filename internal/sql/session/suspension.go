@@ -34,6 +34,9 @@ func (s *Session) Resume(suspended *SuspendedTransaction) {
 	s.SetCounters(suspended.counters)
 }
 
+// Counters returns the counters with which the transaction continues.
+func (t *SuspendedTransaction) Counters() sqlite.Counters { return t.counters }
+
 // SetCounters replaces the counters with which the transaction continues.
 func (t *SuspendedTransaction) SetCounters(counters sqlite.Counters) { t.counters = counters }
 

@@ -87,6 +87,8 @@ type event struct {
 	// followsWait says that a statement of an open transaction has waited. It may hold more locks than in PostgreSQL,
 	// which takes them in the order of its plan.
 	followsWait bool
+	// endsTransaction marks a deadlock after which no savepoint remains.
+	endsTransaction bool
 }
 
 type interleavedClient struct {
@@ -174,10 +176,12 @@ func (i *interleaving) runStep(index int, sql string) {
 	}
 	for _, next := range events {
 		next.followsWait = slices.ContainsFunc(i.clients[:], func(c interleavedClient) bool { return c.hasWaited })
-		i.history = append(i.history, next)
 		finished := &i.clients[next.client]
+		next.endsTransaction = next.result == deadlockDetected && (finished.transaction == nil || finished.transaction.ExportLog() == "")
+		i.history = append(i.history, next)
 		finished.hasFailed = strings.HasPrefix(next.result, "error") && finished.transaction != nil
-		finished.hasSavepoint = finished.hasSavepoint && next.result != deadlockDetected || next.sql == "SAVEPOINT a" && !finished.hasFailed
+		finished.hasSavepoint = finished.hasSavepoint && !next.endsTransaction || next.sql == "SAVEPOINT a" && !finished.hasFailed
+		finished.hasWaited = finished.hasWaited || next.result == deadlockDetected && finished.hasSavepoint
 		if next.sql == "COMMIT" || next.sql == "ROLLBACK" || finished.transaction == nil {
 			*finished = interleavedClient{}
 		}
@@ -256,10 +260,10 @@ func (c *referenceClient) replayEvent(next event) string {
 	}
 	hasFailed := strings.HasPrefix(next.result, "error")
 	switch isPlainInsert := strings.HasPrefix(next.sql, "INSERT") && !strings.Contains(next.sql, "CONFLICT"); {
-	case next.result == deadlockDetected:
+	case next.endsTransaction:
 		runOnPostgres(c.connection, "ROLLBACK")
 		fallthrough
-	case strings.HasPrefix(next.sql, "ROLLBACK"):
+	case next.result == deadlockDetected, strings.HasPrefix(next.sql, "ROLLBACK"):
 		c.increments = nil
 	case strings.Contains(next.sql, "total = total +"):
 		c.increments = append(c.increments, next.sql)

@@ -72,7 +72,7 @@ func (b *bufferedResults) handleLargeResult(rowBytes int) (err error) {
 	r, s := &t.readCommitted, t.connection.Session
 	switch {
 	case s.StatementTraits()&session.TraitsWithEffects == 0 && s.ChangedRows.IsEmpty():
-		if !r.isConfirmed || t.base.version.Sequence() < r.minSequence || len(r.pendingIncrements) > 0 {
+		if !r.isConfirmed || t.getSequence() < r.minSequence || len(r.pendingIncrements) > 0 {
 			return errResultOutdated
 		}
 		b.hasDeliveredRows = true

@@ -60,6 +60,7 @@ func (e *epoch) addLockLeadership(records database.Records) database.Records {
 
 // completeBatch implements writer.Epoch.BeforeSeal.
 func (e *epoch) completeBatch(head *writer.Head) error {
+	head.SealRowFeed()
 	if e.hasInheritedRecord {
 		e.hasInheritedRecord = false
 		if err := head.SetJobRecords(e.addLockLeadership(head.JobRecords())); err != nil {

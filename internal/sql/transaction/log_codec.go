@@ -77,7 +77,7 @@ func readRepetition(reader *codec.Reader, observed *writer.Observation) {
 			reader.Fail("lock mode %d", mode)
 		}
 	}
-	if repetition > uint64(writer.RepeatSavepoint) || observed.Repetition == writer.RepeatIncrement && len(observed.Locks) < minIncrementLockCount {
+	if repetition > uint64(writer.RepeatUnderLocks) || observed.Repetition == writer.RepeatIncrement && len(observed.Locks) < minIncrementLockCount {
 		reader.Fail("repetition %d with %d locks", repetition, len(observed.Locks))
 	}
 }

@@ -30,6 +30,9 @@ type Manager struct {
 	// on this node, or after a timeout. Until then no other transaction or write can lock or change a row.
 	WaitForOrigins func(ctx context.Context, origins []string)
 
+	// ReplayedStatementCount counts the logged statements that transactions have repeated on their private copies.
+	ReplayedStatementCount atomic.Int64
+
 	database  *database.Database
 	writer    *writer.Writer
 	jobs      *job.Manager

@@ -25,11 +25,38 @@ var errLocksLost = query.NewError(query.ClassConflict,
 
 // tryLocksLocked takes all of requests if that needs no wait.
 func (t *Transaction) tryLocksLocked(requests []rowlock.Request) (_ rowlock.Grant, isGranted bool, _ error) {
-	if err := t.claims.startHolding(); err != nil {
+	if err := t.startHolding(); err != nil {
 		return rowlock.Grant{}, false, t.endLocked(err)
 	}
-	t.readCommitted.epoch.recordReadCommittedHolder()
 	return t.manager.database.RowLocks.TryAcquire(t.claims.owner, requests)
+}
+
+func (t *Transaction) startHolding() error {
+	t.readCommitted.epoch.recordReadCommittedHolder()
+	return t.claims.startHolding()
+}
+
+// tableLocker is the session.RowLocker of a schema change at read committed. It stops the statement at a table that is
+// locked or has changed, so that the long part of the statement runs once.
+type tableLocker struct{ transaction *Transaction }
+
+// TracksQuery implements session.RowLocker.
+func (tableLocker) TracksQuery(uint64) bool { return false }
+
+// LockRows implements session.RowLocker.
+func (l tableLocker) LockRows(request session.LockRequest) error {
+	t := l.transaction
+	if !request.IsTable {
+		return nil
+	}
+	if err := t.startHolding(); err != nil {
+		return err
+	}
+	grant, isGranted, err := t.manager.database.RowLocks.TryAcquire(t.claims.owner, []rowlock.Request{{Key: request.Keys[0], Mode: request.Mode}})
+	if err == nil && (!isGranted || t.getSequence() <= grant.OutdatedSequence) {
+		return errMustWait
+	}
+	return err
 }
 
 // takeLocksLocked returns errRepeat if the locked keys may have changed since the transaction's version.
@@ -78,9 +105,11 @@ func isIncrementedRow(requests []rowlock.Request, index int) bool {
 	return index == 0 && row != table && row.Mode == rowlock.ModeCommutative && table.Mode == rowlock.ModeCommutative && row.Key&rowlock.TableMask == table.Key&rowlock.TableMask
 }
 
-// waitForRequestsLocked takes the locks of tables first. It retains no connection and no changed page.
+// waitForRequestsLocked takes the locks of tables first. A short transaction retains no connection and no changed page.
 func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total rowlock.Grant, _ error) {
-	t.discardCopyLocked()
+	if t.undoAttemptLocked(); !t.readCommitted.isSubscribed {
+		t.discardCopyLocked()
+	}
 	t.disconnectLocked()
 	total.HasWaited = true
 	for step, mode := range [...]rowlock.Mode{rowlock.ModeCommutative, rowlock.ModeCommutative, rowlock.ModeExclusive, rowlock.ModeShared} {
@@ -91,7 +120,9 @@ func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total r
 			}
 		}
 		grant, err := t.manager.database.LockRows(t.claims.ctx, t.claims.owner, keys, mode)
-		if err != nil {
+		if r := &t.readCommitted; errors.Is(err, rowlock.ErrDeadlock) && len(r.savepoints) > 0 && r.statement != nil && r.statement.IsPostgres() {
+			return total, err // The client's session rolls back to the savepoint, which releases the later locks.
+		} else if err != nil {
 			return total, t.failLocked(err)
 		}
 		total.OutdatedSequence = max(total.OutdatedSequence, grant.OutdatedSequence)
@@ -102,7 +133,7 @@ func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total r
 // followGrantLocked moves the transaction to a version that has the last changes to newly locked keys, and all writes of
 // the holders that it has waited for. It returns errRepeat if that needs another version.
 func (t *Transaction) followGrantLocked(grant rowlock.Grant) error {
-	if err := t.checkEpochLocked(); err != nil || !grant.HasWaited && t.base.version.Sequence() > grant.OutdatedSequence {
+	if err := t.checkEpochLocked(); err != nil || !grant.HasWaited && t.getSequence() > grant.OutdatedSequence {
 		return err
 	}
 	if err := t.claims.waitForVersionAfter(grant.OutdatedSequence); err != nil {
@@ -186,7 +217,7 @@ func (t *Transaction) importEntries() {
 		case writer.RepeatSavepoint:
 			t.applySavepointCommand(index, &t.log.Request.Statements[index])
 		default:
-			r.recordEntry(index, observed)
+			t.recordEntry(index, 0)
 		}
 	}
 }

@@ -103,6 +103,7 @@ func (b *inputBase) release() {
 func (t *Transaction) setBaseLocked(pages *database.LivePages, schemaVersion uint64) {
 	pages.Version().Retain()
 	t.base.release()
+	t.readCommitted.copySequence, t.readCommitted.appliedCost = 0, 0
 	t.base = inputBase{version: pages.Version(), pages: *pages, schemaVersion: schemaVersion}
 	t.log.Base = readset.Base{Sequence: t.base.version.Sequence(), SchemaVersion: schemaVersion, Pages: &t.base.pages}
 }

@@ -162,6 +162,7 @@ func (t *Transaction) resumeLocked(imported importedLog) error {
 	if err := t.attachLatestLocked(t.newEarlyLocker()); err != nil {
 		return err
 	}
+	t.encodedBytes = int64(imported.encodedBytes)
 	if err := t.reserveLogBytes(int64(imported.encodedBytes + len(t.log.Observations)*loggedStatementBytes)); err != nil {
 		return err
 	}

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"math/rand/v2"
 
-	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
-
-// loggedStatementBytes estimates the memory of a logged statement besides its encoding, and loggedLockBytes that of a logged lock.
-const loggedStatementBytes, loggedLockBytes = 128, 16
 
 // protectedResults withholds the rows of a statement until the keys that it has generated are protected.
 // A write with RETURNING makes all its changes before its first row.
@@ -55,7 +51,17 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 	return explainDeadlock(t.runSerializableLocked(statement, results), statement)
 }
 
+// takesStagedRows reports whether statement reads tables that a load has filled after the transaction began.
+func takesStagedRows(statement *query.Statement) bool {
+	return statement.Load.Action == query.LoadInsert
+}
+
 func (t *Transaction) runSerializableLocked(statement *query.Statement, results query.ResultWriter) error {
+	if takesStagedRows(statement) {
+		if err := t.attachLatestLocked(nil); err != nil {
+			return t.failLocked(err)
+		}
+	}
 	for { // Each repetition has locked a further row.
 		if err := t.connectLocked(); err != nil {
 			return err
@@ -127,7 +133,7 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	}
 	t.recordTraitsLocked()
 	observed.Digest, observed.HasFailed = t.connection.digester.Digest(), outcome.Error != nil
-	if err := t.appendToLog(statement, observed); err != nil {
+	if err := t.appendToLog(statement, observed, false); err != nil {
 		return outcome, t.endLocked(err)
 	}
 	if t.hasLoggedLastRun {
@@ -140,34 +146,4 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 		}
 	}
 	return outcome, err
-}
-
-func (t *Transaction) appendToLog(statement *query.Statement, observed writer.Observation) error {
-	encoded := query.AppendStatement(make([]byte, 0, statement.EstimateBytes()), statement)
-	size := int64(len(encoded)) + observed.Rowids.EstimateBytes() + int64(len(observed.Changes)+len(observed.Locks)*loggedLockBytes) + loggedStatementBytes
-	if t.options.ReadOnly && t.logBytes+size > maxReadOnlyLogBytes {
-		t.discardLogLocked()
-		return nil
-	}
-	if err := t.reserveLogBytes(size); err != nil {
-		return err
-	}
-	t.hasLoggedLastRun = true
-	var logged query.Statement
-	reader := codec.NewReader(encoded)
-	query.ReadStatement(&reader, &logged)
-	t.log.Request.Statements = append(t.log.Request.Statements, logged)
-	t.log.Observations = append(t.log.Observations, observed)
-	return nil
-}
-
-func (t *Transaction) reserveLogBytes(size int64) error {
-	if t.logBytes+size > query.MaxRequestBytes {
-		return query.NewError(query.ClassLimit, "the statements of the transaction exceed the limit of %d bytes", query.MaxRequestBytes)
-	}
-	if !t.manager.database.SessionMemory.TryAcquire(size) {
-		return query.NewError(query.ClassOverloaded, "open transactions have exhausted their shared memory")
-	}
-	t.logBytes += size
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
@@ -18,6 +19,9 @@ type savepoint struct {
 	logIndex int
 	// grantCount is the argument of rowlock.Table.ReleaseLaterGrants.
 	grantCount int
+	// mark is invalid once the private copy has been rebuilt. copySequence belongs to it.
+	mark         database.Mark
+	copySequence uint64
 }
 
 func isSavepointCommand(statement *query.Statement, analysis *query.Analysis) bool {
@@ -47,17 +51,25 @@ func (t *Transaction) runSavepointCommandLocked(statement *query.Statement, anal
 	}
 	var digester writer.Digester
 	digester.HashOutcome(query.Outcome{})
-	if err := t.appendToLog(statement, writer.Observation{Repetition: writer.RepeatSavepoint, Digest: digester.Digest()}); err != nil {
+	if err := t.appendToLog(statement, writer.Observation{Repetition: writer.RepeatSavepoint, Digest: digester.Digest()}, false); err != nil {
 		return t.endLocked(err)
 	}
-	if t.applySavepointCommand(len(t.log.Observations)-1, statement) {
-		t.discardCopyLocked()
+	if analysis.Verb == query.VerbRelease {
+		t.suspended.ReleaseMark(&r.savepoints[r.findSavepoint(analysis.Control.Name)].mark)
 	}
+	hasUndoneChange := t.applySavepointCommand(len(t.log.Observations)-1, statement)
 	switch innermost := len(r.savepoints) - 1; analysis.Verb {
 	case query.VerbSavepoint:
-		r.savepoints[innermost].grantCount = locks.CountGrants(t.claims.owner)
+		created := &r.savepoints[innermost]
+		created.grantCount, created.mark, created.copySequence = locks.CountGrants(t.claims.owner), t.suspended.SetMark(), r.copySequence
 	case query.VerbRollbackTo:
-		locks.ReleaseLaterGrants(t.claims.owner, r.savepoints[innermost].grantCount)
+		restored := &r.savepoints[innermost]
+		if hasUndoneChange && t.suspended.RollBackTo(&restored.mark) {
+			t.setCopySequence(restored.copySequence)
+		} else if hasUndoneChange {
+			t.discardCopyLocked()
+		}
+		locks.ReleaseLaterGrants(t.claims.owner, restored.grantCount)
 	}
 	return results.EndStatement(query.Outcome{})
 }
@@ -82,7 +94,7 @@ func (t *Transaction) applySavepointCommand(logIndex int, statement *query.State
 		r.savepoints = r.savepoints[:position+1]
 		for index := r.savepoints[position].logIndex + 1; index < logIndex; index++ {
 			undone := &t.log.Observations[index]
-			hasUndoneChange = hasUndoneChange || !undone.IsOmitted && (len(undone.Changes) > 0 || undone.Repetition == writer.RepeatIncrement)
+			hasUndoneChange = hasUndoneChange || !undone.IsOmitted && (len(undone.Changes) > 0 || undone.Repetition == writer.RepeatIncrement || undone.Repetition == writer.RepeatUnderLocks)
 			undone.IsOmitted = true
 		}
 	}

@@ -52,8 +52,9 @@ type Transaction struct {
 	inputBytes int64
 	// deferredQueries holds the indexes of the logged queries that a resumption skips until it has locked its rows.
 	deferredQueries map[int]bool
-	// logBytes estimates the size of log. It is reserved in Database.SessionMemory.
-	logBytes                     int64
+	// logBytes estimates the memory of log, and is reserved in Database.SessionMemory. encodedBytes includes the spool.
+	logBytes, encodedBytes       int64
+	spool                        *spool // It is nil for most transactions.
 	hasWritten, hasLoggedLastRun bool
 	// isStateful says that the log has a statement with session.TraitStateful.
 	isStateful bool
@@ -143,7 +144,7 @@ func (t *Transaction) endLocked(reason error) error {
 	t.closeLocked(reason)
 	t.base.release()
 	t.releaseClaimsLocked(reason)
-	if query.GetClass(reason) != query.ClassUnavailable {
+	if query.GetClass(reason) != query.ClassUnavailable || !t.options.IsResumable {
 		t.discardLogLocked()
 	}
 	return reason
@@ -153,20 +154,17 @@ func (t *Transaction) endLocked(reason error) error {
 func (t *Transaction) closeLocked(reason error) {
 	t.endReason = reason
 	t.idleTimer.Stop()
-	if t.connection != nil && t.connection.Version() != nil {
+	if t.isAttached() {
 		t.claims.recordChangedRows(t.connection.Session.ChangedRows.Keys)
 	} else {
 		t.claims.recordChangedRows(t.suspended.ChangedRows())
 	}
 	t.discardCopyLocked()
 	t.disconnectLocked()
+	t.unsubscribeLocked()
 	t.manager.remove(t)
 	t.manager.database.SessionMemory.Release(t.logBytes + t.inputBytes)
 	t.logBytes, t.inputBytes = 0, 0
-}
-
-func (t *Transaction) discardLogLocked() {
-	t.options.IsResumable, t.log.Request.Statements, t.log.Observations = false, nil, nil
 }
 
 func (t *Transaction) abort(reason error) {
@@ -209,7 +207,7 @@ func (t *Transaction) Describe(ctx context.Context, statement *query.Statement) 
 }
 
 func (t *Transaction) describeLocked(statement *query.Statement) (*query.Description, error) {
-	if t.readCommitted.isActive && t.base.schemaVersion != t.manager.database.Catalog().SchemaVersion() {
+	if t.readCommitted.isActive && t.hasOutdatedSchema() {
 		if err := t.moveToLatestLocked(); err != nil {
 			return nil, err
 		}
@@ -248,10 +246,14 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 		return err
 	}
 	if !t.hasWritten {
-		t.isEndedByOrigin = true
-		_ = t.endLocked(errTransactionEnded)
-		t.unlockAfterCall()
-		return nil
+		defer t.unlockAfterCall()
+		return t.commitWithoutWritesLocked()
+	}
+	if t.spool != nil {
+		if err := t.spool.verifyRecords(); err != nil {
+			defer t.unlockAfterCall()
+			return t.endLocked(err)
+		}
 	}
 	if err := t.validateBesideWriterLocked(); err != nil && query.GetClass(err) == query.ClassConflict {
 		t.log.Conflict = err // An earlier commit under idempotencyKey may have caused it.
@@ -272,5 +274,20 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	defer t.mutex.Unlock()
 	t.base.release()
 	t.releaseClaimsLocked(err)
+	if err == nil && t.spool != nil { // After a failure a job may still use the log, or another leader resume it.
+		t.discardLogLocked()
+	}
 	return err
+}
+
+// commitWithoutWritesLocked succeeds only if the locks that the client has relied on at read committed have lasted until now.
+func (t *Transaction) commitWithoutWritesLocked() error {
+	if t.readCommitted.isActive && t.claims.hasExclusiveLocks {
+		if err := t.confirmLocked(); err != nil {
+			return t.endLocked(err)
+		}
+	}
+	t.isEndedByOrigin = true
+	_ = t.endLocked(errTransactionEnded)
+	return nil
 }

@@ -20,13 +20,23 @@ import (
 //	suspended   t.suspended holds it, and the connection serves other transactions
 //	discarded   neither does, and the next call replays the log
 
+func (t *Transaction) isAttached() bool { return t.connection != nil && t.connection.Version() != nil }
+
+func (t *Transaction) hasCopy() bool { return t.isAttached() || !t.suspended.IsEmpty() }
+
+func (t *Transaction) hasOutdatedSchema() bool {
+	return t.base.schemaVersion != t.manager.database.Catalog().SchemaVersion()
+}
+
 // connectLocked attaches the private copy. An error that ends the transaction is that of t.endReason.
 func (t *Transaction) connectLocked() error {
-	if t.connection != nil && t.connection.Version() != nil {
+	if t.isAttached() {
 		return nil
 	}
 	var err error
-	if t.suspended.IsEmpty() {
+	if t.suspended.IsEmpty() && t.readCommitted.copySequence != 0 { // The log depends on rows that the base lacks.
+		err = t.attachLatestLocked(nil)
+	} else if t.suspended.IsEmpty() {
 		t.base.version.Retain()
 		err = t.attachLocked(t.base.version, nil)
 	} else if err = t.acquireConnectionLocked(t.base.schemaVersion); err == nil {
@@ -57,7 +67,7 @@ func (t *Transaction) acquireConnectionLocked(schemaVersion uint64) (err error) 
 // transaction the suspension and a cold page cache. Read committed suspends after each statement to be able to undo the next.
 func (t *Transaction) retainConnectionLocked() bool {
 	const minStatementCount = 4
-	return !t.readCommitted.isActive && len(t.log.Observations) >= minStatementCount && t.connection != nil && t.connection.Version() != nil &&
+	return !t.readCommitted.isActive && len(t.log.Observations) >= minStatementCount && t.isAttached() &&
 		t.manager.connections.tryToRetain(t.connection)
 }
 
@@ -169,6 +179,7 @@ func (t *Transaction) replayLogLocked(replayLocker session.RowLocker) error {
 		}
 		t.configureSessionLocked(replayLocker)
 		t.enableSavepointsLocked()
+		t.manager.ReplayedStatementCount.Add(int64(len(t.log.Observations)))
 		replay := &privateReplay{transaction: t, takesLocks: replayLocker != nil}
 		replay.validator = readset.Validator{Changes: t.manager.database.PageChanges, Base: t.log.Base, Target: replay}
 		err := connection.digester.ReplayTransaction(connection.Session, &t.log, replay)

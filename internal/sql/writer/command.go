@@ -33,6 +33,8 @@ const (
 	RepeatChanges
 	// RepeatSavepoint is RepeatStatement for SAVEPOINT, RELEASE or ROLLBACK TO, which usually is omitted.
 	RepeatSavepoint
+	// RepeatUnderLocks is RepeatStatement for a statement whose effect is no list of rows, such as a schema change.
+	RepeatUnderLocks
 )
 
 // Observation is what the client of an interactive transaction saw of one statement.
@@ -78,6 +80,8 @@ type Command struct {
 	LockOwner *rowlock.Owner
 	// DependsOnPageNumbers keeps a transaction on the executor. A job allocates other pages, so it would always conflict.
 	DependsOnPageNumbers bool
+	// Storage, if set, holds the statements of a large transaction, which are valid while it is reachable.
+	Storage any
 }
 
 // NewCommand returns the command that runs request at the time now, with a new random seed.
@@ -103,11 +107,11 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 	if length := len(request.IdempotencyKey); length > query.MaxIdempotencyKeyBytes {
 		return Result{}, query.NewError(query.ClassLimit, "idempotency key has %d bytes, the limit is %d", length, query.MaxIdempotencyKeyBytes)
 	}
-	submitted := &write{command: *command}
-	for index := range request.Statements {
-		submitted.sizeBytes += int64(request.Statements[index].EstimateBytes())
-	}
+	submitted := &write{command: *command, sizeBytes: command.estimateBytes()}
 	if submitted.sizeBytes > query.MaxEncodedRequestBytes {
+		if command.isTransaction() {
+			return Result{}, ErrNeedsJob
+		}
 		return Result{}, query.NewError(query.ClassLimit, "request has about %d bytes, the limit is %d", submitted.sizeBytes, query.MaxEncodedRequestBytes)
 	}
 	if request.Batched || command.IsVacuum() {
@@ -116,6 +120,13 @@ func (w *Writer) Execute(ctx context.Context, command *Command) (Result, error) 
 	submitted.computeHashes()
 	result, err := w.submitWithRowLocks(ctx, submitted, command)
 	return w.resolveIndex(result), err
+}
+
+func (c *Command) estimateBytes() (sizeBytes int64) {
+	for index := range c.Request.Statements {
+		sizeBytes += int64(c.Request.Statements[index].EstimateBytes())
+	}
+	return sizeBytes
 }
 
 func (w *write) computeHashes() {
@@ -131,10 +142,20 @@ var hashBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 func (c *Command) ComputeHash() uint64 {
 	const maxPooledBytes = 64 << 10
 	buffer := hashBufferPool.Get().(*[]byte)
-	*buffer = query.AppendRequest((*buffer)[:0], &query.Request{
-		Statements: query.RemoveTranslations(c.Request.Statements), Atomic: c.Request.Atomic, IdempotencyKey: c.Request.IdempotencyKey,
-	})
-	hash := xxh3.Hash(*buffer)
+	hashStatements := func(statements []query.Statement) uint64 {
+		*buffer = query.AppendRequest((*buffer)[:0], &query.Request{
+			Statements: query.RemoveTranslations(statements), Atomic: c.Request.Atomic, IdempotencyKey: c.Request.IdempotencyKey,
+		})
+		return xxh3.Hash(*buffer)
+	}
+	var hash uint64
+	if c.isTransaction() && c.estimateBytes() > query.MaxEncodedRequestBytes { // Its encoding may exceed the memory.
+		for statements := range slices.Chunk(c.Request.Statements, 1) {
+			hash = hash*31 + hashStatements(statements)
+		}
+	} else {
+		hash = hashStatements(c.Request.Statements)
+	}
 	if cap(*buffer) <= maxPooledBytes {
 		hashBufferPool.Put(buffer)
 	}

@@ -99,7 +99,7 @@ func (e *executor) commitGroup() error {
 		return nil
 	}
 	e.prefetchFrameHeaders()
-	if failure, err := splitError(e.session.Commit()); err != nil {
+	if failure, err := splitError(e.commitTransaction()); err != nil {
 		return err
 	} else if failure != nil {
 		e.policy.ungroupedRunCount = runsAfterFailure

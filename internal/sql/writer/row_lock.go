@@ -84,8 +84,13 @@ func (e *executor) runUnlessRowLocked(unit *writeUnit) error {
 	if statements := unit.command.Request.Statements; !unit.command.isTransaction() && len(statements) > 0 && statements[0].IsPostgres() {
 		s.IsLocked = e.isLocked
 	}
-	if err := e.runStatements(unit); err != nil || s.ChangedRows.IsEmpty() || locks.AdmitChanges(attempt.owner, &s.ChangedRows, e.sealedSequence) {
+	e.RowFeed.startWrite(s)
+	if err := e.runStatements(unit); err != nil {
 		return err
+	}
+	if s.ChangedRows.IsEmpty() || locks.AdmitChanges(attempt.owner, &s.ChangedRows, e.sealedSequence) {
+		e.RowFeed.addWrite(s, unit.command)
+		return nil
 	}
 	if s.GetWaitPolicy() == session.PolicyNoWait {
 		return rowlock.ErrNoWait

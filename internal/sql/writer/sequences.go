@@ -43,7 +43,7 @@ func (e *executor) runSequenceTransaction(run func(*session.Session) error) (err
 	}
 	if err == nil {
 		if err = run(e.session); err == nil {
-			err = e.session.Commit()
+			err = e.commitTransaction()
 		}
 		if err != nil {
 			e.pages.Rollback()

@@ -115,6 +115,7 @@ func (e *executor) closeSession() {
 
 func (e *executor) beginTransaction(isShared bool) error {
 	e.pages.SetSavepoint()
+	e.RowFeed.beginTransaction(e.database.PageChanges.WriteCount())
 	e.session.IsShared = isShared
 	e.session.Moves.Tables = (&Head{e}).ListTrackedTables()
 	return e.session.Begin()
@@ -132,4 +133,14 @@ func (e *executor) rollBackTransaction() {
 		e.closeSession()
 	}
 	e.pages.Rollback()
+	e.RowFeed.endTransaction(false, e.database.PageChanges.WriteCount())
+}
+
+// commitTransaction commits a transaction whose changes have all passed runUnlessRowLocked, or that no client can read.
+func (e *executor) commitTransaction() error {
+	err := e.session.Commit()
+	if err == nil {
+		e.RowFeed.endTransaction(true, e.database.PageChanges.WriteCount())
+	}
+	return err
 }

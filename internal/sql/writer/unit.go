@@ -138,6 +138,7 @@ func (e *executor) runAndCommit(unit *writeUnit) error {
 	if err := e.commitWithMoves(); err != nil {
 		return err
 	}
+	e.RowFeed.endTransaction(true, e.database.PageChanges.WriteCount())
 	unit.counters = counters
 	if e.session.TransactionTraits()&session.TraitStateful != 0 {
 		return e.recordSchemaChange(unit.command)

@@ -70,6 +70,7 @@ type Writer struct {
 	// BatchSealed is notified after each change of the channel that Start returns.
 	BatchSealed scheduler.Signal
 	Statistics  Statistics
+	RowFeed     RowFeed
 
 	database     *database.Database
 	options      Options
@@ -130,6 +131,7 @@ func (w *Writer) Start(onDrop func(head *Head, schemaRowids []int64) error) (*Ep
 	}
 	w.executor, w.onDrop = started, onDrop
 	w.database.PageChanges.StartRecording(started.sealedSequence)
+	w.RowFeed.reset()
 	w.queue.open()
 	epoch := started.startEpoch()
 	go started.run()

@@ -1,0 +1,16 @@
+package engine
+
+import (
+	"strconv"
+	"strings"
+
+	"quorate/internal/postgres/catalog"
+)
+
+// IsPrivateTable reports whether the transaction has created the SQLite table with name, or may keep the state of its own
+// sequences there.
+func (e *Executor) IsPrivateTable(name string) bool {
+	firstStorage := e.transaction.firstPrivateStorage
+	storage, err := strconv.ParseUint(strings.TrimPrefix(name, catalog.StoragePrefix), 10, 32)
+	return firstStorage != 0 && (name == catalog.SequenceTableName || err == nil && catalog.OID(storage) >= firstStorage)
+}

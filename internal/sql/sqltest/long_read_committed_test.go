@@ -1,0 +1,165 @@
+package sqltest
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func newShop(t *testing.T, schema ...string) (run *interleaving, transaction *testTransaction) {
+	run = &interleaving{node: newTestNode(t)}
+	run.database = run.node.CreateDatabase("shop", schema...)
+	return run, new(run.node.beginReadCommitted())
+}
+
+// mustRun fails if a statement does. A nil transaction stands for separate requests.
+func (i *interleaving) mustRun(transaction *testTransaction, statements ...string) {
+	i.node.t.Helper()
+	for _, sql := range statements {
+		if result := i.runStatement(transaction, sql); strings.HasPrefix(result, "error") || !strings.HasSuffix(result, "<nil>") {
+			i.node.t.Fatalf("%s: %s", sql, result)
+		}
+	}
+}
+
+func (i *interleaving) requireValue(transaction *testTransaction, sql string, expected any) {
+	i.node.t.Helper()
+	if actual := i.runStatement(transaction, sql); actual != formatOutcome(fmt.Sprint(expected), 1, nil) {
+		i.node.t.Fatalf("%s = %q, expected %v", sql, actual, expected)
+	}
+}
+
+// The transaction has the even keys and the other writes the odd ones, so that both change the same pages.
+func TestLongTransactionFollowsOtherCommitsInLinearTime(t *testing.T) {
+	t.Parallel()
+	const stepCount, keyCount = 600, 400
+	for seed, firstSQL := range []string{"SELECT 1", "CREATE INDEX ON item (amount)"} {
+		run, transaction := newShop(t, "CREATE TABLE item (name text PRIMARY KEY, id integer UNIQUE, amount integer, padding text)")
+		random, amounts := rand.New(rand.NewPCG(uint64(seed), 0)), [2]map[int]int{{}, {}}
+		changeRow := func(transaction *testTransaction, parity int, amounts map[int]int) {
+			id, amount := 2*random.IntN(keyCount)+parity, random.IntN(1000)
+			if _, exists := amounts[id]; exists && random.IntN(3) == 0 {
+				run.mustRun(transaction, fmt.Sprint("DELETE FROM item WHERE id = ", id))
+				delete(amounts, id)
+				return
+			}
+			run.mustRun(transaction, fmt.Sprintf("INSERT INTO item VALUES ('n%[1]d', %[1]d, %[2]d, repeat('x', %[2]d)) ON CONFLICT (id) DO UPDATE SET amount = %[2]d", id, amount))
+			amounts[id] = amount
+		}
+		checkRange := func(transaction *testTransaction, first, last int) {
+			expected := 0
+			for id := first; id <= last; id++ {
+				expected += amounts[id&1][id]
+			}
+			run.requireValue(transaction, fmt.Sprintf("SELECT coalesce(sum(amount), 0) FROM item WHERE id BETWEEN %d AND %d", first, last), expected)
+		}
+		run.mustRun(transaction, firstSQL)
+		for step := range stepCount {
+			if changeRow(transaction, 0, amounts[0]); seed == 0 && step%3 == 0 {
+				run.mustRun(transaction, "SAVEPOINT a")
+				changeRow(transaction, 0, maps.Clone(amounts[0]))
+				changeRow(nil, 1, amounts[1])
+				run.mustRun(transaction, "SELECT count(*) FROM item", "ROLLBACK TO a", "RELEASE a")
+			}
+			changeRow(nil, 1, amounts[1])
+			if step%50 == 0 { // A failure rolls the writer's transaction back.
+				requireEqual(t, run.runStatement(nil, "INSERT INTO item VALUES ('a', -1, 1, ''), ('a', -3, 1, '')"), "error 23505")
+			}
+			first := random.IntN(2 * keyCount)
+			checkRange(transaction, first, first+random.IntN(10))
+		}
+		checkRange(transaction, -4, 2*keyCount)
+		transaction.mustCommit()
+		checkRange(nil, -4, 2*keyCount)
+		if count := run.node.ReplayedStatementCount.Load(); count > 40*stepCount {
+			t.Errorf("after %s, %d steps have replayed %d statements", firstSQL, stepCount, count)
+		}
+	}
+}
+
+func TestDeferredForeignKeyKeepsReadCommitted(t *testing.T) {
+	t.Parallel()
+	schema := []string{"CREATE TABLE parent (id integer PRIMARY KEY)", "CREATE TABLE child (id serial PRIMARY KEY, parent integer REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+		"INSERT INTO parent VALUES (1), (2)", "INSERT INTO child (parent) VALUES (2), (2)"}
+	for _, test := range []struct{ first, concurrent, last, expected string }{
+		{"INSERT INTO child (parent) VALUES (7)", "INSERT INTO child (parent) VALUES (1)", "INSERT INTO parent VALUES (7)", formatOutcome("", 0, nil)},
+		{"INSERT INTO child (parent) VALUES (7)", "INSERT INTO child (parent) VALUES (1)", "INSERT INTO parent VALUES (8)", "error 23503"},
+		{"DELETE FROM parent WHERE id = 2", "DELETE FROM child WHERE id = 1", "DELETE FROM child WHERE parent = 2", formatOutcome("", 0, nil)},
+		{"DELETE FROM parent WHERE id = 2", "DELETE FROM child", "SELECT 1", formatOutcome("", 0, nil)},
+		{"SET CONSTRAINTS ALL IMMEDIATE", "INSERT INTO child (parent) VALUES (1)", "DELETE FROM child WHERE parent = 1", formatOutcome("", 0, nil)},
+	} {
+		run, transaction := newShop(t, schema...)
+		run.mustRun(transaction, test.first)
+		run.requireValue(transaction, "SELECT count(*) FROM parent WHERE id > 10", 0)
+		run.mustRun(nil, test.concurrent, "INSERT INTO parent VALUES (11)")
+		transaction = &run.node.resumeAfterLeaderChange(*transaction)[0]
+		run.requireValue(transaction, "SELECT count(*) FROM parent WHERE id > 10", 1)
+		run.mustRun(transaction, test.last)
+		run.mustRun(nil, "INSERT INTO parent VALUES (12)", "INSERT INTO child (parent) VALUES (12)")
+		if actual := run.runStatement(transaction, "COMMIT"); actual != test.expected {
+			t.Errorf("%+v: COMMIT returned %q", test, actual)
+		}
+		requireEqual(t, run.node.querySQL("PRAGMA foreign_key_check"), "")
+	}
+}
+
+func TestSchemaChangeKeepsReadCommitted(t *testing.T) {
+	t.Parallel()
+	run, migration := newShop(t, "CREATE TABLE invoice (id integer PRIMARY KEY)", "CREATE TABLE event (kind integer)", "INSERT INTO invoice VALUES (1)", "INSERT INTO event VALUES (0)")
+	run.mustRun(migration, "ALTER TABLE invoice ADD note text", "CREATE TABLE added (id serial PRIMARY KEY)", "INSERT INTO added DEFAULT VALUES", "UPDATE event SET kind = 1",
+		"SAVEPOINT a", "DROP TABLE added", "ROLLBACK TO a")
+	run.requireValue(migration, "SELECT count(*) FROM event", 1)
+	run.mustRun(nil, "INSERT INTO event VALUES (0)", "CREATE TABLE other (id serial PRIMARY KEY)", "INSERT INTO other DEFAULT VALUES")
+	run.requireValue(migration, "SELECT count(*) FROM event", 2)
+	migration = &run.node.resumeAfterLeaderChange(*migration)[0]
+	isWaiting, getResult := run.node.startCall(func() string { return run.runStatement(nil, "INSERT INTO invoice VALUES (2)") })
+	run.mustRun(migration, "UPDATE invoice SET note = 'old'", "INSERT INTO added DEFAULT VALUES")
+	run.mustRun(nil, "INSERT INTO event VALUES (0)")
+	migration.mustCommit()
+	requireEqual(t, isWaiting && getResult() == formatOutcome("", 1, nil), true)
+	run.requireValue(nil, "SELECT (SELECT sum(kind) FROM event), (SELECT sum(id) FROM added), (SELECT sum(id) FROM other), (SELECT count(note) FROM invoice)", "1|3|1|1")
+}
+
+func TestLargeWriteAtReadCommittedDoesNotConflict(t *testing.T) {
+	t.Parallel()
+	run, transaction := newShop(t, "CREATE TABLE document (id integer PRIMARY KEY, content text)", "INSERT INTO document SELECT generate_series(1, 40), ''")
+	run.requireValue(transaction, "WITH changed AS (UPDATE document SET content = repeat('x', 500000) RETURNING id) SELECT count(*) FROM changed", 40)
+	run.mustRun(nil, "INSERT INTO document VALUES (41, '')")
+	run.requireValue(transaction, "SELECT count(*) FROM document", 41)
+	transaction.mustCommit()
+	run.requireValue(nil, "SELECT sum(length(content)) FROM document", 40*500000)
+}
+
+func TestTransactionExceedsTheSizeOfARequest(t *testing.T) {
+	t.Parallel()
+	const rowCount, rowBytes = 120, 1 << 20
+	node := newTestNode(t, "CREATE TABLE document (size)")
+	transaction := node.beginWithOptions(readCommittedOptions)
+	for range rowCount {
+		requireContains(t, transaction.runSQL("INSERT INTO document VALUES (1) --"+strings.Repeat("x", rowBytes)), "changed 1")
+	}
+	requireEqual(t, transaction.ExportLog(), "")
+	requireEqual(t, transaction.Commit(t.Context(), "key"), nil)
+	requireEqual(t, node.querySQL("SELECT count(*) FROM document"), fmt.Sprint(rowCount))
+}
+
+func TestTransactionWithManyRowsLocksTheirTable(t *testing.T) {
+	t.Parallel()
+	const rowCount = 1<<19 + 1
+	run, transaction := newShop(t, "CREATE TABLE parent (id integer PRIMARY KEY)", "INSERT INTO parent VALUES (1), (2)", "CREATE TABLE child (parent integer REFERENCES parent)")
+	run.mustRun(transaction, fmt.Sprintf("INSERT INTO child SELECT 1 FROM generate_series(1, %d)", rowCount))
+	var waits []bool
+	var results []func() string
+	for _, sql := range []string{"DELETE FROM parent WHERE id = 1", "INSERT INTO child VALUES (2)", "INSERT INTO parent VALUES (3)"} {
+		isWaiting, getResult := run.node.startCall(func() string { return run.runStatement(nil, sql) })
+		waits, results = append(waits, isWaiting), append(results, getResult)
+	}
+	transaction.Rollback()
+	for _, getResult := range results {
+		requireEqual(t, getResult(), formatOutcome("", 1, nil))
+	}
+	requireEqual(t, slices.Equal(waits, []bool{true, true, false}), true)
+}

@@ -1,0 +1,97 @@
+package transaction
+
+import (
+	"slices"
+
+	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/writer"
+)
+
+// maxLockCount is the number of locks from which a transaction locks the tables that it writes, instead of their rows.
+const maxLockCount = rowlock.MaxOwnerLockCount / 2
+
+// describeAttemptLocked follows a successful run, and sets the locks that it needs and the way to repeat it.
+// changesViolations says that it has added or resolved a violation of a deferred foreign key.
+func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool) {
+	r, s, observed := &t.readCommitted, t.connection.Session, &run.observed
+	observed.Counters, observed.Repetition = s.Counters(), writer.RepeatChanges
+	if t.options.ReadOnly {
+		return
+	}
+	rows := &s.ChangedRows
+	changes, isComplete := s.ChangeLog().Bytes()
+	isStateful := s.StatementTraits()&session.TraitStateful != 0
+	if !r.statement.IsPostgres() && (s.StatementTraits()&session.TraitsWithEffects&^session.TraitWrites != 0 || !isComplete) {
+		run.needsSerializable = true
+		return
+	}
+	// Logged rows are applied without the checks that count violations, and by the names of their tables.
+	isRepeated := isStateful || changesViolations || !isComplete || s.WritesPrivateTable()
+	switch {
+	case s.StatementTraits()&session.TraitChangesSchema != 0: // The locks of its rows would include those of the catalog.
+		observed.Locks = slices.Clone(s.GetTableLocks())
+	case !s.HasAllLocks() || r.lockCount+len(rows.Keys)+len(rows.Others) > maxLockCount:
+		isRepeated = !t.escalateLocks(observed) || isRepeated
+	case !rows.IsEmpty():
+		t.selectRowLocks(run, isRepeated)
+	}
+	switch run.areChangesSpooled = !isRepeated && s.ChangeLog().IsSpooled(); {
+	case isRepeated:
+		observed.Repetition = writer.RepeatUnderLocks
+	case run.areChangesSpooled:
+		observed.Changes = changes
+	case observed.Repetition != writer.RepeatIncrement:
+		observed.Changes = slices.Clone(changes)
+	}
+}
+
+// escalateLocks makes observed lock its tables exclusively. It reports whether it also locks the parents of all its rows.
+func (t *Transaction) escalateLocks(observed *writer.Observation) (locksParents bool) {
+	s, parents := t.connection.Session, map[rowlock.Key]bool{}
+	observed.Locks = slices.Clone(s.GetTableLocks())
+	for _, request := range s.ChangedRows.Others {
+		if table := (rowlock.Request{Key: request.Key, Mode: rowlock.ModeExclusive}); request.Mode == rowlock.ModeShared {
+			parents[request.Key] = true
+		} else if request.Mode == rowlock.ModeCommutative && !slices.Contains(observed.Locks, table) {
+			observed.Locks = append(observed.Locks, table)
+		}
+	}
+	if !s.HasAllSharedLocks() || len(parents) > 0 && t.readCommitted.lockCount+len(parents) > maxLockCount+maxLockCount/2 {
+		return false
+	}
+	for key := range parents {
+		observed.Locks = append(observed.Locks, rowlock.Request{Key: key, Mode: rowlock.ModeShared})
+	}
+	return true
+}
+
+// selectRowLocks also recognizes the statements whose locks cover all that they have read.
+func (t *Transaction) selectRowLocks(run *attempt, isRepeated bool) {
+	const incrementShape = sqlite.ShapeDependsOnTarget | sqlite.ShapeAdds
+	s, observed := t.connection.Session, &run.observed
+	reads, rows, changeCount := s.GetReads(), &s.ChangedRows, s.ChangeLog().ChangeCount()
+	rowMode, values := rowlock.ModeExclusive, []rowlock.Key(nil)
+	switch readsOtherRows := reads.Shape&(sqlite.ShapeReadsOtherRows|sqlite.ShapeHasHiddenInput) != 0; {
+	case changeCount == 0 || reads.ProgramCount == 0 || readsOtherRows:
+	case reads.Shape&sqlite.ShapeDependsOnTarget == 0:
+		if run.isCoveredByLocks = true; !t.sharesOtherRows(rows.Others) && !isRepeated {
+			observed.Repetition = writer.RepeatInsertion
+		}
+	case reads.Shape == incrementShape && reads.ProgramCount == 1 && changeCount == 1 && len(rows.Keys) == 1 && len(rows.Others) == 1 &&
+		len(t.readCommitted.sequenceValues) == 0 && !isRepeated:
+		run.isCoveredByLocks, observed.Repetition = true, writer.RepeatIncrement
+		rowMode, values = rowlock.ModeCommutative, s.GetFirstRowValues()
+	default:
+		run.isCoveredByLocks = reads.Shape&sqlite.ShapeHasLoop == 0 && reads.ProgramCount == 1
+	}
+	observed.Locks = make([]rowlock.Request, 0, len(rows.Keys)+len(values)+len(rows.Others))
+	for _, key := range rows.Keys { // upgradeIncrementsLocked expects the row of an increment first.
+		observed.Locks = append(observed.Locks, rowlock.Request{Key: key, Mode: rowMode})
+	}
+	for _, key := range values { // The row must keep the key by which the commit finds it.
+		observed.Locks = append(observed.Locks, rowlock.Request{Key: key, Mode: rowlock.ModeShared})
+	}
+	observed.Locks = append(observed.Locks, rows.Others...)
+}
