@@ -78,6 +78,7 @@ type Writer struct {
 	queue        writeQueue
 	onDrop       func(head *Head, schemaRowids []int64) error
 	observeEpoch func(*Epoch)
+	startJobs    func(*Head, *Epoch) SealObserver
 	moveTracker  MoveTracker
 	// listPendingRequests is nil without SetPendingRequestSource.
 	listPendingRequests func(database.Records) []query.Request
