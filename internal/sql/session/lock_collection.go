@@ -56,7 +56,9 @@ func (s *Session) isPrivateTable(name string) bool {
 func (s *Session) HasAllLocks() bool { return !s.locks.isIncomplete && !s.ChangedRows.IsApproximate() }
 
 // HasAllSharedLocks reports whether ChangedRows lacks no lock in rowlock.ModeShared.
-func (s *Session) HasAllSharedLocks() bool { return !s.locks.isIncomplete && !s.ChangedRows.LacksSharedKeys }
+func (s *Session) HasAllSharedLocks() bool {
+	return !s.locks.isIncomplete && !s.ChangedRows.LacksSharedKeys
+}
 
 func (s *Session) addWrittenTable(table *rowchange.Table) {
 	if s.locks.lastTable != table && !s.isPrivateTable(table.Name) {
