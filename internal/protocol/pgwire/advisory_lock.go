@@ -100,7 +100,7 @@ func newLockLossError() error {
 
 // holdsState reports whether closing the connection would end a transaction or release a lock.
 func (c *connection) holdsState() bool {
-	return !c.session.IsBetweenTransactions() || c.session.HoldsAdvisoryLocks()
+	return !c.session.IsBetweenTransactions() || c.session.HoldsAdvisoryLocks() || c.holdsSessionObjects()
 }
 
 // explainAdvisoryCall adds a hint to the compiler's refusal of an advisory lock function.
