@@ -129,7 +129,7 @@ func (a *Actor) HasColumnPrivilege(relation *Relation, privileges Privileges, nu
 }
 
 // KindNames holds the words with which messages name relations.
-var KindNames = map[RelationKind]string{KindTable: "table", KindView: "view", KindIndex: "index", KindSequence: "sequence"}
+var KindNames = map[RelationKind]string{KindTable: "table", KindView: "view", KindIndex: "index", KindSequence: "sequence", KindMaterializedView: "materialized view"}
 
 // DescribeSecurable returns the kind and the name of object.
 func DescribeSecurable(object Securable) string {
@@ -144,7 +144,7 @@ func DescribeSecurable(object Securable) string {
 	case *UserType:
 		kind = "type"
 	case *Relation:
-		kind = KindNames[object.Kind]
+		kind = KindNames[object.GetVisibleKind()]
 	}
 	return kind + " " + object.GetHeader().Name
 }

@@ -10,6 +10,7 @@ const (
 	ConstraintNotNull    ConstraintKind = "n"
 	ConstraintPrimaryKey ConstraintKind = "p"
 	ConstraintUnique     ConstraintKind = "u"
+	ConstraintExclusion  ConstraintKind = "x"
 )
 
 // Constraint is a constraint of a table.
@@ -27,7 +28,19 @@ type Constraint struct {
 	IsNotValid bool        `json:"is_not_valid,omitempty"`
 	Check      *Expression `json:"check,omitempty"`
 	ForeignKey *ForeignKey `json:"foreign_key,omitempty"`
-	Comment    string      `json:"comment,omitempty"`
+	// Operators has the operator of an exclusion constraint for each key of its index.
+	Operators []string `json:"operators,omitempty"`
+	// IsInherited marks the copy of a constraint of the table's parent.
+	IsInherited bool   `json:"is_inherited,omitempty"`
+	Comment     string `json:"comment,omitempty"`
+}
+
+// OwnsIndex reports whether c is a key or an exclusion constraint.
+func (c *Constraint) OwnsIndex() bool { return c.IsKey() || c.Kind == ConstraintExclusion }
+
+// IsCheckedAfterStatement reports whether package engine enforces c, because SQLite cannot.
+func (c *Constraint) IsCheckedAfterStatement() bool {
+	return c.Kind == ConstraintExclusion || c.IsKey() && c.IsDeferrable
 }
 
 // IsKey reports whether c is a primary key or a unique constraint.
@@ -85,6 +98,8 @@ type Index struct {
 	Predicate       *Expression `json:"predicate,omitempty"`
 	IsUnique        bool        `json:"is_unique,omitempty"`
 	IsPrimary       bool        `json:"is_primary,omitempty"`
+	// IsDeferrable says that SQLite permits duplicates in a unique index.
+	IsDeferrable bool `json:"is_deferrable,omitempty"`
 	// HasEqualNulls is NULLS NOT DISTINCT.
 	HasEqualNulls bool `json:"has_equal_nulls,omitempty"`
 }

@@ -16,8 +16,9 @@ type Database struct {
 	Version uint64 `json:"-"`
 	// NextOID is greater than the OID of every object that the database has had.
 	NextOID OID `json:"next_oid"`
-	// DefaultPrivileges is shared between versions.
-	DefaultPrivileges []DefaultPrivileges `json:"default_privileges,omitempty"`
+	// LinguisticCollations and DefaultPrivileges are shared between versions.
+	LinguisticCollations []string            `json:"linguistic_collations,omitempty"`
+	DefaultPrivileges    []DefaultPrivileges `json:"default_privileges,omitempty"`
 
 	objects map[OID]Object
 	names   map[objectName]Object
@@ -109,7 +110,8 @@ func (d *Database) clone() *Database {
 	return &Database{
 		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
 		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs,
-		routines: maps.Clone(d.routines), DefaultPrivileges: d.DefaultPrivileges, temporarySchemas: maps.Clone(d.temporarySchemas), dataTypes: &sync.Map{},
+		routines:             maps.Clone(d.routines),
+		LinguisticCollations: d.LinguisticCollations, DefaultPrivileges: d.DefaultPrivileges, temporarySchemas: maps.Clone(d.temporarySchemas), dataTypes: &sync.Map{},
 	}
 }
 

@@ -15,6 +15,10 @@ const (
 	KindView     RelationKind = "v"
 	KindIndex    RelationKind = "i"
 	KindSequence RelationKind = "S"
+	// No Relation.Kind has these values.
+	KindMaterializedView RelationKind = "m"
+	KindPartitionedTable RelationKind = "p"
+	KindPartitionedIndex RelationKind = "I"
 )
 
 // Relation is a table, a view, an index or a sequence.
@@ -40,7 +44,17 @@ type Relation struct {
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
 	// CommitAction is empty, or for a temporary table with ON COMMIT a value of the setting settings.TemporarySchema.
 	CommitAction string `json:"commit_action,omitempty"`
-	// Each of the next three fields is set for its kind only.
+	// Parents holds the tables that this one inherits from, or the one whose partition it is.
+	Parents []OID `json:"parents,omitempty"`
+	// Partitioning is set for a partitioned table, and Bound for a partition.
+	Partitioning *Partitioning   `json:"partitioning,omitempty"`
+	Bound        *PartitionBound `json:"bound,omitempty"`
+	// Materialization is the query of a materialized view, which has KindTable. IsUnpopulated is WITH NO DATA.
+	Materialization *Expression `json:"materialization,omitempty"`
+	IsUnpopulated   bool        `json:"is_unpopulated,omitempty"`
+	// CheckOption is empty, LOCAL or CASCADED. A partition has LOCAL.
+	CheckOption string `json:"check_option,omitempty"`
+	// Each of the next three fields is set for its kind only. A partition also has a Query.
 	Query    *Expression `json:"query,omitempty"`
 	Index    *Index      `json:"index,omitempty"`
 	Sequence *Sequence   `json:"sequence,omitempty"`
@@ -76,6 +90,8 @@ type Column struct {
 	IsNotNull bool `json:"is_not_null,omitempty"`
 	// A dropped column stays in SQLite's table. Statements neither read nor write it.
 	IsDropped bool `json:"is_dropped,omitempty"`
+	// IsInherited marks a column that only the parents of the table declare.
+	IsInherited bool `json:"is_inherited,omitempty"`
 	// Default is nil for an identity column and for a generated one.
 	Default *Expression `json:"default,omitempty"`
 	// Identity is empty unless IdentitySequence generates the values.
@@ -122,6 +138,14 @@ func (r *Relation) GetSource() string {
 	return GetStorageName(r.Storage)
 }
 
+// GetVisibleKind returns the kind by which statements and messages name r.
+func (r *Relation) GetVisibleKind() RelationKind {
+	if r.Materialization != nil {
+		return KindMaterializedView
+	}
+	return r.Kind
+}
+
 // IsSystem reports whether r is part of the program.
 func (r *Relation) IsSystem() bool { return r.OID < FirstUserOID }
 
@@ -159,9 +183,9 @@ func (r *Relation) FindPrimaryKey() *Constraint {
 	return r.findConstraint(func(constraint *Constraint) bool { return constraint.Kind == ConstraintPrimaryKey })
 }
 
-// FindIndexConstraint returns the primary key or unique constraint that owns index, or nil.
+// FindIndexConstraint returns the constraint that owns index, or nil.
 func (r *Relation) FindIndexConstraint(index OID) *Constraint {
-	return r.findConstraint(func(constraint *Constraint) bool { return constraint.Index == index && constraint.IsKey() })
+	return r.findConstraint(func(constraint *Constraint) bool { return constraint.Index == index && constraint.OwnsIndex() })
 }
 
 // FindNotNullConstraint returns the NOT NULL constraint of the column with the given number, or nil.
@@ -197,7 +221,10 @@ func (r *Relation) Clone() *Relation {
 
 // ListReferences implements Object.
 func (r *Relation) ListReferences() []Reference {
-	references := r.Query.appendReferences([]Reference{{OID: r.Schema}})
+	references := r.Materialization.appendReferences(r.Query.appendReferences([]Reference{{OID: r.Schema}}))
+	for _, parent := range r.Parents {
+		references = append(references, Reference{OID: parent})
+	}
 	for _, column := range r.ListColumns() {
 		references = append(references, column.ListReferences()...)
 	}

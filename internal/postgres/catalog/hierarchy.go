@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/postgres/types"
+)
+
+// A partitioned table stores the rows of all its partitions, so statements on it need no routing, and its keys, locks
+// and foreign keys are those of an ordinary table. A partition has no storage: like a view, it has a Query over its
+// parent. A table that inherits has its own storage, and a query of its parent reads both.
+
+// Partitioning is the PARTITION BY clause of a table.
+type Partitioning struct {
+	// Strategy is pg_partitioned_table.partstrat: l for LIST, or r for RANGE.
+	Strategy string `json:"strategy"`
+	Columns  []int  `json:"columns"`
+}
+
+// PartitionBound is the FOR VALUES clause of a partition. It has no values for DEFAULT.
+type PartitionBound struct {
+	// Each value is a constant in PostgreSQL's SQL, or MINVALUE or MAXVALUE.
+	Values []string `json:"values,omitempty"`
+	From   []string `json:"from,omitempty"`
+	To     []string `json:"to,omitempty"`
+}
+
+// IsDefault reports whether the partition has the rows of no other.
+func (b *PartitionBound) IsDefault() bool { return b.Values == nil && b.From == nil }
+
+// String returns the clause.
+func (b *PartitionBound) String() string {
+	switch {
+	case b.IsDefault():
+		return "DEFAULT"
+	case b.Values != nil:
+		return "FOR VALUES IN (" + strings.Join(b.Values, ", ") + ")"
+	}
+	return "FOR VALUES FROM (" + strings.Join(b.From, ", ") + ") TO (" + strings.Join(b.To, ", ") + ")"
+}
+
+// ListChildren returns the partitions of table, or the tables that inherit from it directly, sorted by OID.
+func (d *Database) ListChildren(table OID) (children []*Relation) {
+	for _, dependent := range d.dependents[table] {
+		if child := d.FindRelationByOID(dependent); child != nil && slices.Contains(child.Parents, table) {
+			children = append(children, child)
+		}
+	}
+	return children
+}
+
+// ListHeirs returns the tables that inherit from table, directly or not. Partitions are none.
+func (d *Database) ListHeirs(table *Relation) []*Relation {
+	if table.Kind != KindTable || table.Partitioning != nil {
+		return nil
+	}
+	heirs := d.ListChildren(table.OID)
+	for index := 0; index < len(heirs); index++ {
+		for _, child := range d.ListChildren(heirs[index].OID) {
+			if !slices.Contains(heirs, child) {
+				heirs = append(heirs, child)
+			}
+		}
+	}
+	return heirs
+}
+
+// FormatSelection returns the query of all columns of shape, with NULL for a dropped one, from the columns of source
+// with the same names.
+func (d *Database) FormatSelection(shape, source *Relation, from string) string {
+	targets := make([]string, len(shape.Columns))
+	for index, column := range shape.Columns {
+		if targets[index] = types.QuoteIdentifier(column.Name); column.IsDropped {
+			targets[index] = "NULL::integer"
+		}
+	}
+	return "SELECT " + strings.Join(targets, ", ") + " " + from + " " + d.QualifyName(source.Schema, source.Name)
+}
+
+// FindInheritanceQuery returns the query that stands for table without ONLY, or nil if no table inherits from it.
+func (d *Database) FindInheritanceQuery(table *Relation) *Expression {
+	heirs := d.ListHeirs(table)
+	if len(heirs) == 0 {
+		return nil
+	}
+	sql := d.FormatSelection(table, table, "FROM ONLY")
+	for _, heir := range heirs {
+		sql += " UNION ALL " + d.FormatSelection(table, heir, "FROM ONLY")
+	}
+	return &Expression{SQL: sql}
+}
