@@ -79,6 +79,9 @@ type Transport struct {
 
 	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
+	// flushSignal lets an idle worker share the writes of a Flush.
+	flushSignal scheduler.Signal
+
 	// mutex guards the fields below and the queue of every outbox. It is never held during I/O.
 	mutex           scheduler.Mutex
 	outboxes        map[outboxKey]*outbox
@@ -97,7 +100,18 @@ func New(listener net.Listener, options Options) *Transport {
 }
 
 // Start begins to accept connections.
-func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
+func (t *Transport) Start() {
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(func() { scheduler.Run(scheduler.PriorityPeer, t.assistFlushes) })
+}
+
+// assistFlushes writes the outboxes that a caller of Flush has not reached. A write wakes the peer's thread or the
+// network device, which is when a hypervisor most often deschedules the caller, and a quorum needs the other writes.
+func (t *Transport) assistFlushes() {
+	for t.flushSignal.Wait(t.ctx) == nil {
+		t.Flush()
+	}
+}
 
 // Close closes the listener, the outboxes and the accepted streams, and waits for the callbacks and
 // handlers. Peers see it as the end of the process.
@@ -159,13 +173,16 @@ func (t *Transport) Send(address string, message raft.Message) {
 // goroutine writes small messages itself, which saves a thread wake-up on each round trip. Dialing,
 // large messages and full sockets are left to the outbox's goroutine.
 func (t *Transport) Flush() {
-	for next := t.claimUnflushedOutbox(); next != nil; next = t.claimUnflushedOutbox() {
+	for next, hasMore := t.claimUnflushedOutbox(); next != nil; next, hasMore = t.claimUnflushedOutbox() {
+		if hasMore && scheduler.HasIdleWorker() {
+			t.flushSignal.Notify()
+		}
 		next.flushInline()
 	}
 }
 
 // claimUnflushedOutbox returns nil if there is none. A caller that loses its processor thus delays only one peer.
-func (t *Transport) claimUnflushedOutbox() *outbox {
+func (t *Transport) claimUnflushedOutbox() (_ *outbox, hasMore bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for kind := range t.unflushed {
@@ -175,11 +192,11 @@ func (t *Transport) claimUnflushedOutbox() *outbox {
 			if !next.isClaimed && len(next.queue) > 0 {
 				next.isClaimed = true
 				next.takeBatchLocked()
-				return next
+				return next, len(t.unflushed[StreamControl])+len(t.unflushed[StreamBulk]) > 0
 			}
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // GetDialError returns why the latest attempt to connect to address failed, or nil.

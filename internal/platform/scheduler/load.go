@@ -5,3 +5,6 @@ func GetLoad() (readyTaskCount, maxWorkerCount int) {
 	p := getPool()
 	return int(p.countReadyTasks()), int(p.maxWorkerCount)
 }
+
+// HasIdleWorker reports whether a worker is polling, so that a task would start without the wakeup of a thread.
+func HasIdleWorker() bool { return sharedPool.searchingCount.Load() > 0 }
