@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxPollTime is the time after which a worker that polls the sockets is taken to have lost its processor.
+const maxPollTime = 100 * time.Microsecond
+
 // poller is an edge-triggered epoll instance.
 type poller struct {
 	epollDescriptor, wakeDescriptor int
@@ -20,8 +23,9 @@ type poller struct {
 	// isInterrupted is set while an event of wakeDescriptor has not been dispatched.
 	isInterrupted atomic.Bool
 	_             cpu.CacheLinePad
-	// isPolling keeps workers from contending for the mutex of the epoll instance, on which they would sleep.
-	isPolling atomic.Bool
+	// pollDeadline keeps workers from contending for the mutex of the epoll instance, on which they would sleep. It is the
+	// monotonic time until which one of them has the exclusive right to poll.
+	pollDeadline atomic.Int64
 }
 
 func newPoller() *poller {
@@ -53,13 +57,14 @@ func (p *poller) waitForEvents(buffer []unix.EpollEvent, timeout time.Duration) 
 }
 
 // pollSockets dispatches the events that have already occurred.
-func (p *poller) pollSockets(buffer []unix.EpollEvent) {
-	if p.isPolling.Load() || p.isPolling.Swap(true) {
+func (p *poller) pollSockets(buffer []unix.EpollEvent, now time.Duration) {
+	deadline := int64(now + maxPollTime)
+	if previous := p.pollDeadline.Load(); int64(now) < previous || !p.pollDeadline.CompareAndSwap(previous, deadline) {
 		return
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
 		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
-	p.isPolling.Store(false)
+	p.pollDeadline.CompareAndSwap(deadline, 0)
 	if errno == 0 {
 		p.dispatchEvents(buffer[:count])
 	}

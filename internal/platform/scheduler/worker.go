@@ -72,7 +72,7 @@ func (w *worker) run() {
 		if t == nil {
 			t = w.searchForTask(now)
 		} else if p.recordActivity(now) {
-			p.poller.pollSockets(w.events[:])
+			p.poller.pollSockets(w.events[:], now)
 			p.growForBacklog(now)
 		}
 		if t != nil {
@@ -191,7 +191,7 @@ func (w *worker) searchForTask(startTime time.Duration) (t *task) {
 	p.searchingCount.Add(1)
 	for isPolling := true; isPolling && w.state.Load() == workerSearching; now = timeutil.ReadMonotonicClock() {
 		w.stepCount.Add(1)
-		p.poller.pollSockets(w.events[:])
+		p.poller.pollSockets(w.events[:], now)
 		switch t = p.dequeueTask(); {
 		case t != nil:
 			isPolling = false
