@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/platform/scheduler"
+	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -14,6 +16,8 @@ const (
 	// verificationLifetime is how long a pinned version waits for ComputeDigest.
 	verificationLifetime = 30 * time.Second
 	maxVerificationCount = 16
+	// maxDigestWorkerCount goroutines hash about 1 GB/s. They get at most half of the processors.
+	maxDigestWorkerCount = 4
 )
 
 type verification struct {
@@ -64,11 +68,25 @@ func (m *Machine) ComputeDigest(ctx context.Context, index uint64) (string, erro
 		version, isPending := m.verifications.take(index)
 		if version != nil {
 			defer version.Release()
-			return m.Database.ComputeDigest(ctx, version)
+			return m.hashVersion(ctx, version)
 		}
 		if !isPending || m.GetSnapshotProgress() != nil || time.Now().After(deadline) {
 			return "", fmt.Errorf("the replica has no version at index %d because it is catching up", index)
 		}
 	}
 	return "", ctx.Err()
+}
+
+// hashVersion hashes the pages, which are the same on every replica and include the indexes. While a member
+// may run release 0.5.0, it hashes the rows as that does, which takes one thread about 9 s for each GB.
+func (m *Machine) hashVersion(ctx context.Context, version *pagestore.Version) (string, error) {
+	published, err := decodePosition(version.Description())
+	if err != nil {
+		return "", err
+	}
+	if published.clusterVersion < changeset.Format060 {
+		return m.Database.ComputeDigest(ctx, version)
+	}
+	digest, err := version.ComputeDigest(ctx, min(max(scheduler.GetProcessorCount()/2, 1), maxDigestWorkerCount))
+	return fmt.Sprintf("%x", digest.Bytes()), err
 }
