@@ -22,8 +22,10 @@ import (
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/advisory"
 	"quorate/internal/node/health"
+	"quorate/internal/node/notification"
 	"quorate/internal/node/router"
 	"quorate/internal/node/statemachine"
+	"quorate/internal/node/temporary"
 	"quorate/internal/node/traffic"
 	"quorate/internal/node/users"
 	"quorate/internal/peer/transport"
@@ -47,6 +49,9 @@ type Node struct {
 	*userAdministration
 
 	AdvisoryLocks *advisory.Service
+	// Notifications and TemporarySchemas serve LISTEN and temporary tables in PostgreSQL databases.
+	Notifications    *notification.Dispatcher
+	TemporarySchemas *temporary.Service
 
 	archives  *archiveManager
 	disks     *diskMonitor
@@ -166,6 +171,8 @@ func (n *Node) createRouter() {
 		component.registerMethods()
 	}
 	n.AdvisoryLocks = advisory.New(advisory.Config{Replicator: n.replicator, Machine: n.machine, Router: n.router})
+	n.Notifications = notification.New(notification.Config{Database: n.router, GetLocalVersion: func() uint64 { return n.machine.Database.Store.Sequence() }})
+	n.TemporarySchemas = temporary.New(temporary.Config{Replicator: n.replicator, Router: n.router})
 	n.machine.Transactions.WaitForOrigins = n.locks.waitForLockOrigins
 }
 
@@ -179,7 +186,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replicator.Run(ctx)
 	})
 	for _, run := range []func(context.Context) error{
-		n.machine.Run, n.AdvisoryLocks.Run, n.memberRelay.run, n.userAdministration.run,
+		n.machine.Run, n.AdvisoryLocks.Run, n.Notifications.Run, n.TemporarySchemas.Run, n.memberRelay.run, n.userAdministration.run,
 		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
 		n.fences.run, n.logAges.run, n.lostPages.run, logScrubber{n.subsystems}.run,
 	} {

@@ -36,14 +36,19 @@ type Settings struct {
 
 // NewSettings takes the settings that the client has changed, by their names in lower case. It retains values.
 func NewSettings(database, user string, values map[string]string) *Settings {
+	s := newSettings(database, user, values)
+	slot := &sharedSettings[xxh3.HashString(s.encoded)%uint64(len(sharedSettings))]
+	if cached := slot.Load(); cached != nil && cached.encoded == s.encoded {
+		return cached
+	}
 	identifying := map[string]string{}
 	for name, value := range values {
 		if identifiesRequest(name) {
 			identifying[name] = value
 		}
 	}
-	s := newSettings(database, user, values)
 	s.identity = newSettings(database, "", identifying)
+	slot.Store(s)
 	return s
 }
 
@@ -77,12 +82,13 @@ func (s *Settings) FindValue(name string) (value string, found bool) {
 	return value, found
 }
 
-// decodedSettings is a direct-mapped cache, because the connections of a pool send equal settings.
-var decodedSettings [256]atomic.Pointer[Settings]
+// sharedSettings is a direct-mapped cache, because the connections of a pool have equal settings. An executor that sees
+// the same pointer again derives nothing from it.
+var sharedSettings [256]atomic.Pointer[Settings]
 
 func readSettings(reader *codec.Reader) *Settings {
 	encoded := reader.ReadBytes()
-	slot := &decodedSettings[xxh3.Hash(encoded)%uint64(len(decodedSettings))]
+	slot := &sharedSettings[xxh3.Hash(encoded)%uint64(len(sharedSettings))]
 	if cached := slot.Load(); cached != nil && cached.encoded == string(encoded) {
 		return cached
 	}
@@ -96,7 +102,5 @@ func readSettings(reader *codec.Reader) *Settings {
 		reader.Fail("settings: %v", err)
 		return nil
 	}
-	settings := NewSettings(database, user, values)
-	slot.Store(settings)
-	return settings
+	return NewSettings(database, user, values)
 }
