@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"slices"
 
 	"quorate/internal/postgres/types"
@@ -14,6 +15,8 @@ type rowRemover interface {
 
 // Aggregation implements the dispatchers of aggregates for one group or window partition.
 type Aggregation struct {
+	// Reservation must be released after the last GetResult.
+	Reservation
 	isMoving, isDistinct bool
 
 	function      *Function
@@ -60,6 +63,13 @@ func (g *Aggregation) selectArguments(c *Call, arguments []Value) (_ []Value, er
 
 // AddRow takes the arguments of the dispatcher.
 func (g *Aggregation) AddRow(c *Call, arguments []Value) error {
+	c.owner = &g.Reservation
+	err := g.addRow(c, arguments)
+	c.owner = nil
+	return err
+}
+
+func (g *Aggregation) addRow(c *Call, arguments []Value) error {
 	arguments, err := g.selectArguments(c, arguments)
 	if arguments == nil {
 		return err
@@ -76,7 +86,7 @@ func (g *Aggregation) AddRow(c *Call, arguments []Value) error {
 	if g.isMoving {
 		if _, canRemove := g.accumulator.(rowRemover); !canRemove {
 			g.frame = types.AppendRow(g.frame, arguments)
-			if err := types.CheckSize(len(g.frame)); err != nil || g.accumulator == nil {
+			if err := c.reserveValue(len(g.frame)); err != nil || g.accumulator == nil {
 				return err
 			}
 		}
@@ -117,7 +127,8 @@ func (g *Aggregation) GetResult(c *Call) (Value, error) {
 	if g.rowCount == 0 {
 		return Value{}, nil
 	}
-	c.Types = append(c.Types[:0], g.argumentTypes...)
+	c.Types, c.owner = append(c.Types[:0], g.argumentTypes...), &g.Reservation
+	defer func() { c.owner = nil }()
 	if g.accumulator == nil {
 		g.accumulator = g.function.NewAccumulator()
 		for rest := g.frame; len(rest) > 0; {
@@ -145,6 +156,7 @@ func (r *reduction) AddRow(c *Call, a []Value) (err error) {
 		result, err = r.combine(c, r.operands[:])
 	}
 	if result.Kind() >= query.KindText {
+		err = cmp.Or(err, c.reserveValue(len(result.Bytes())))
 		r.storage = append(r.storage[:0], result.Bytes()...)
 		result = newBytes(result.Kind(), r.storage)
 	}

@@ -19,7 +19,7 @@ func newSubscriptError(format string, arguments ...any) error {
 }
 
 // collectArray returns the rows of source, which have one column, as an array.
-func collectArray(elementType *types.Type, source RowSource) (Value, error) {
+func collectArray(c *Call, elementType *types.Type, source RowSource) (Value, error) {
 	var builder arrayBuilder
 	for {
 		row, err := source()
@@ -27,7 +27,7 @@ func collectArray(elementType *types.Type, source RowSource) (Value, error) {
 			result, sizeError := builder.build(elementType)
 			return result, cmp.Or(err, sizeError)
 		}
-		if err := builder.AddRow(nil, row); err != nil {
+		if err := builder.AddRow(c, row); err != nil {
 			return Value{}, err
 		}
 	}
@@ -39,9 +39,9 @@ type arrayBuilder struct {
 	count int
 }
 
-func (b *arrayBuilder) AddRow(_ *Call, a []Value) error {
+func (b *arrayBuilder) AddRow(c *Call, a []Value) error {
 	b.array.Elements, b.count = types.AppendPacked(b.array.Elements, a[0]), b.count+1
-	return types.CheckSize(len(b.array.Elements))
+	return c.reserveValue(len(b.array.Elements))
 }
 
 func (b *arrayBuilder) build(elementType *types.Type) (Value, error) {
@@ -67,7 +67,7 @@ func (s *arrayStack) push(array types.Array) (hasSameShape bool) {
 	return slices.Equal(array.Dimensions(), s.array.Dimensions())
 }
 
-func (s *arrayStack) AddRow(_ *Call, a []Value) error {
+func (s *arrayStack) AddRow(c *Call, a []Value) error {
 	array := types.DecodeArray(a[0])
 	switch {
 	case isNull(a[0]):
@@ -75,7 +75,7 @@ func (s *arrayStack) AddRow(_ *Call, a []Value) error {
 	case len(array.Elements) == 0 || !s.push(array):
 		return newSubscriptError("cannot accumulate empty arrays, or arrays of different dimensionality")
 	}
-	return types.CheckSize(len(s.array.Elements))
+	return c.reserveValue(len(s.array.Elements))
 }
 
 func (s *arrayStack) GetResult(c *Call) (Value, error) {
@@ -125,6 +125,7 @@ func (t *table) addArrayFunctions() {
 	})
 	t.addScalar("array_sort", sortArray)
 	t.addScalar("array_shuffle", shuffleArray)
+	t.addScalar("array_sample", sampleArray)
 	t.addScalar("width_bucket(anycompatible,anycompatiblearray)", func(_ *Call, a []Value) (Value, error) {
 		thresholds, err := readList(a[1])
 		if err == nil && slices.ContainsFunc(thresholds, isNull) {
@@ -304,7 +305,7 @@ func joinElements(c *Call, a []Value) (_ Value, err error) {
 		if output, err = elementType.AppendText(&c.Context, output, element); err != nil {
 			return Value{}, err
 		}
-		if isFirst = false; len(output) > query.MaxValueBytes {
+		if isFirst = false; c.reserveValue(len(output)) != nil {
 			break
 		}
 	}
@@ -339,7 +340,7 @@ func fillArray(c *Call, a []Value) (Value, error) {
 	if err := array.SetDimensions(dimensions...); err != nil {
 		return Value{}, err
 	}
-	if err := types.CheckSize(array.CountElements() * len(element)); err != nil {
+	if err := c.reserveValue(array.CountElements() * len(element)); err != nil {
 		return Value{}, err
 	}
 	array.Elements = slices.Repeat(element, array.CountElements())

@@ -33,7 +33,7 @@ func replaceElements(c *Call, a []Value) (Value, error) {
 	dimensions := slices.Clone(array.Dimensions())
 	for _, element := range array.IterateElements() {
 		switch {
-		case len(elements) > query.MaxValueBytes:
+		case c.reserveValue(len(elements)) != nil:
 		case array.Collation.CompareValues(element, a[1]) != 0:
 			elements = types.AppendPacked(elements, element)
 		case len(a) == 3:
@@ -149,6 +149,25 @@ func hasNullElement(value Value) bool {
 		}
 	}
 	return false
+}
+
+func sampleArray(c *Call, a []Value) (Value, error) {
+	dimension, _ := findDimension(a[0], query.NewInteger(1))
+	if count := a[1].Integer(); count < 0 || count > int64(dimension.Length) {
+		return Value{}, newParameterError("sample size must be between 0 and %d", dimension.Length)
+	}
+	shuffled, err := shuffleArray(c, a)
+	if err != nil {
+		return Value{}, err
+	}
+	array, lower := types.DecodeArray(query.NewTextBytes(slices.Clone(shuffled.Bytes()))), int64(dimension.Lower)
+	sample, err := sliceArray(c, []Value{query.NewTextBytes(array.AppendEncoded(nil)), query.NewInteger(lower), query.NewInteger(lower + a[1].Integer() - 1)})
+	result := types.DecodeArray(sample)
+	if len(result.Dimensions()) < 2 || err != nil {
+		return sample, err
+	}
+	copy(result.Dimensions()[1:], array.Dimensions()[1:]) // Unlike a slice, it keeps these lower bounds.
+	return result.Encode()
 }
 
 func shuffleArray(c *Call, a []Value) (Value, error) {

@@ -97,7 +97,7 @@ func setElement(c *Call, a []Value) (Value, error) {
 	case len(array.Dimensions()) == 1 && len(subscripts) == 1:
 		dimension, subscript := array.Dimensions()[0], subscripts[0].Integer()
 		beforeCount, afterCount := max(int64(dimension.Lower)-subscript, 0), max(subscript+1-int64(dimension.Lower+dimension.Length), 0)
-		if err = types.CheckSize(int(beforeCount + afterCount)); err == nil {
+		if err = c.reserveValue(int(beforeCount + afterCount)); err == nil {
 			array.Elements = slices.Concat(slices.Repeat(null, int(beforeCount)), array.Elements, slices.Repeat(null, int(afterCount)))
 			err = array.SetDimensions(types.Dimension{Length: dimension.Length + int32(beforeCount+afterCount), Lower: dimension.Lower - int32(beforeCount)})
 		}

@@ -174,7 +174,7 @@ func (t *table) addBitStrings() {
 		if length <= 0 || length > maxBitCount {
 			length = 1
 		}
-		if err := types.CheckSize(int(length)); err != nil {
+		if err := c.reserveValue(int(length)); err != nil {
 			return Value{}, err
 		}
 		for position := length - 1; position >= 0; position-- {

@@ -18,6 +18,8 @@ type Environment struct {
 	types.Context
 	// Session belongs to the packages that call Implement, for functions such as nextval.
 	Session any
+	// Memory is nil outside of a connection.
+	Memory Memory
 }
 
 // Call is what a function receives besides its arguments. One goroutine uses it for many calls.
@@ -31,6 +33,12 @@ type Call struct {
 	Sleep func(time.Duration) error
 	// Poll returns an error if the statement is interrupted. It may be nil.
 	Poll func() error
+	// MeasureTree returns the bytes of the b-tree with a root page of SQLite's schema.
+	MeasureTree func(rootPage int64) (int64, error)
+	// Reservation is that of a scalar function. The caller of DispatchScalar releases it once it has copied the result.
+	Reservation
+	// owner is the reservation of the running call, aggregate or cursor, or nil.
+	owner *Reservation
 
 	buffer []byte
 	// ranges holds space for the operands of an operator on ranges.
@@ -67,7 +75,7 @@ func (c *Call) StartStatement(environment *Environment) {
 
 // checkProgress lets the timeouts of the statement end a function whose work its arguments do not bound.
 func (c *Call) checkProgress(heldBytes int) error {
-	if err := types.CheckSize(heldBytes); err != nil || c.Poll == nil {
+	if err := c.reserveValue(heldBytes); err != nil || c.Poll == nil {
 		return err
 	}
 	return c.Poll()
@@ -85,7 +93,7 @@ func (c *Call) returnBytes(kind query.Kind, content []byte) (Value, error) {
 		c.buffer = content
 		return newBytes(kind, content), nil
 	}
-	return newBytes(kind, content), types.CheckSize(len(content))
+	return newBytes(kind, content), c.reserveValue(len(content))
 }
 
 func (c *Call) returnText(content []byte) (Value, error) {
@@ -134,11 +142,23 @@ func (c *Call) DispatchScalar(arguments []Value) (Value, error) {
 			return Value{}, err
 		}
 	}
+	if c.owner = &c.Reservation; f.memoryUse != readsArguments {
+		if err := c.reserveForArguments(f, arguments); err != nil {
+			return Value{}, err
+		}
+	}
 	return f.selectScalar(arguments)(c, arguments)
 }
 
 // Evaluate calls a scalar function. c.Types must be set if f NeedsTypes.
 func (f *Function) Evaluate(c *Call, arguments []Value) (Value, error) {
+	if c.owner == nil {
+		c.owner = &c.Reservation
+		defer func() {
+			c.Release()
+			c.owner = nil
+		}()
+	}
 	return f.selectScalar(arguments)(c, arguments)
 }
 
@@ -171,8 +191,9 @@ func OpenPackedRows(packed []byte) RowSource {
 	}
 }
 
-// DispatchRows implements SetModule. packed must not change while the result is in use.
-func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
+// DispatchRows implements SetModule. packed must not change while the result is in use, and owner, which may be
+// nil, must be released afterwards.
+func (c *Call) DispatchRows(packed []byte, owner *Reservation) (RowSource, error) {
 	arguments, _ := types.CutRow(nil, packed)
 	if len(arguments) == 0 {
 		return OpenPackedRows(nil), nil
@@ -181,7 +202,7 @@ func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := &Call{Environment: c.Environment, FillRandom: c.FillRandom, Poll: c.Poll} // Other calls run between its rows.
+	own := &Call{Environment: c.Environment, FillRandom: c.FillRandom, Poll: c.Poll, owner: owner} // Other calls run between its rows.
 	if arguments = arguments[1:]; f.NeedsTypes {
 		if arguments, err = own.loadTypes(arguments); err != nil {
 			return nil, err
@@ -192,6 +213,9 @@ func (c *Call) DispatchRows(packed []byte) (RowSource, error) {
 		return nil, f.NewUnsupportedError()
 	case f.IsStrict && slices.ContainsFunc(arguments, isNull):
 		return OpenPackedRows(nil), nil
+	}
+	if err := own.reserveForArguments(f, arguments); err != nil {
+		return nil, err
 	}
 	return f.OpenRows(own, arguments)
 }

@@ -62,6 +62,8 @@ type Function struct {
 	// that it uses the collation of the first argument's type.
 	Native string
 
+	memoryUse memoryUse
+
 	// At most one of these is set, according to Kind.
 	Scalar         Scalar
 	NewAccumulator func() Accumulator

@@ -131,12 +131,12 @@ func newExtremum(order int) Scalar {
 // onlyRow holds its value packed, which copies it.
 type onlyRow struct{ packed []byte }
 
-func (o *onlyRow) AddRow(_ *Call, a []Value) error {
+func (o *onlyRow) AddRow(c *Call, a []Value) error {
 	if o.packed != nil {
 		return query.NewSQLError(sqlstate.CardinalityViolation, "more than one row returned by a subquery used as an expression")
 	}
 	o.packed = types.AppendPacked(nil, a[0])
-	return nil
+	return c.reserve(len(o.packed))
 }
 
 func (o *onlyRow) GetResult(*Call) (Value, error) {
@@ -151,12 +151,12 @@ type concatenation struct {
 	hasRows bool
 }
 
-func (s *concatenation) AddRow(_ *Call, a []Value) error {
+func (s *concatenation) AddRow(c *Call, a []Value) error {
 	if s.hasRows && len(a) > 1 {
 		s.content = append(s.content, a[1].Bytes()...)
 	}
 	s.content, s.hasRows = append(s.content, a[0].Bytes()...), true
-	return types.CheckSize(len(s.content))
+	return c.reserveValue(len(s.content))
 }
 
 func (s *concatenation) GetResult(*Call) (Value, error) { return newBytes(s.kind, s.content), nil }

@@ -152,9 +152,10 @@ func (t *table) addHstoreConstructors() {
 					return Value{}, err
 				}
 				content, err := fieldType.AppendText(&c.Context, nil, field.Value)
-				if text = query.NewTextBytes(content); cmp.Or(err, types.CheckSize(len(content))) != nil {
-					return Value{}, cmp.Or(err, types.CheckSize(len(content)))
+				if err = cmp.Or(err, c.reserveValue(len(content))); err != nil {
+					return Value{}, err
 				}
+				text = query.NewTextBytes(content)
 			}
 			pairs = append(pairs, query.NewTextBytes(field.GetName(index)), text)
 		}

@@ -196,7 +196,7 @@ func (t *table) addJSONAccess() {
 		}
 	}
 	for _, f := range t.matchFunctions(expandJSONNames("array_elements array_elements_text each each_text object_keys")) {
-		f.OpenRows = func(_ *Call, a []Value) (RowSource, error) { return openJSONChildren(f, a[0]) }
+		f.OpenRows = func(c *Call, a []Value) (RowSource, error) { return openJSONChildren(c, f, a[0]) }
 	}
 	t.addScalar("jsonb_contains", func(_ *Call, a []Value) (Value, error) {
 		return newBool(jsonb.Document(a[0].Bytes()).Contains(a[1].Bytes()))
@@ -242,7 +242,7 @@ func castJSONScalar(c *Call, document jsonb.Document, target *types.Type) (Value
 	}
 }
 
-func openJSONChildren(f *Function, value Value) (RowSource, error) {
+func openJSONChildren(c *Call, f *Function, value Value) (RowSource, error) {
 	expectedKind, returnsKeys := jsonb.KindObject, strings.HasSuffix(f.Name, "_keys")
 	if strings.Contains(f.Name, "array") {
 		expectedKind = jsonb.KindArray
@@ -257,6 +257,9 @@ func openJSONChildren(f *Function, value Value) (RowSource, error) {
 	var children [][]byte
 	for child := range v.iterateChildren() {
 		children = append(children, child.content)
+		if err := c.reserveElements(len(children)); err != nil {
+			return nil, err
+		}
 	}
 	row, own, asText := make([]Value, 0, 2), &Call{}, strings.HasSuffix(f.Name, "_text")
 	return func() (_ []Value, err error) {
@@ -348,7 +351,7 @@ func appendArrayLiteral(c *Call, output []byte, v jsonValue, elementType *types.
 			return nil, err
 		}
 	}
-	return append(output, '}'), types.CheckSize(len(output))
+	return append(output, '}'), c.reserveValue(len(output))
 }
 
 var arrayEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

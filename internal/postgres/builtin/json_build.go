@@ -42,7 +42,7 @@ func (w *jsonWriter) finish(resultType *types.Type) (Value, error) {
 
 // writeValue puts separator between the items of an array or record.
 func (w *jsonWriter) writeValue(value Value, valueType *types.Type, separator string) {
-	if w.fail(types.CheckSize(len(w.text))); w.err != nil {
+	if w.fail(w.call.reserveValue(len(w.text))); w.err != nil {
 		return
 	}
 	var err error
@@ -232,6 +232,7 @@ func (g *jsonAggregate) AddRow(c *Call, a []Value) error {
 		w.writeMember(a, c.Types, g.function.Result)
 	}
 	g.items = w.text
+	w.fail(c.reserveValue(len(w.text)))
 	return w.err
 }
 

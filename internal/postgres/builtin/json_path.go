@@ -7,7 +7,6 @@ import (
 	"quorate/internal/postgres/jsonb"
 	"quorate/internal/postgres/jsonpath"
 	"quorate/internal/postgres/jsonpath/execution"
-	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
 
@@ -39,11 +38,11 @@ func (call *pathCall) filterError(err error) error {
 }
 
 // collectArray returns the items as an array. If the call is silent, those are the items before an error.
-func (call *pathCall) collectArray(output []byte) (jsonb.Document, error) {
+func (call *pathCall) collectArray(c *Call, output []byte) (jsonb.Document, error) {
 	output = jsonb.Begin(output, jsonb.KindArray)
 	err := call.Run(func(item jsonb.Document) error {
 		output = append(output, item...)
-		return types.CheckSize(len(output))
+		return c.reserveValue(len(output))
 	})
 	return jsonb.Finish(output, 0), call.filterError(err)
 }
@@ -85,7 +84,7 @@ func (t *table) addJSONPaths() {
 			return query.NewTextBytes(first), err
 		},
 		"jsonb_path_query_array jsonb_path_query_array_tz": func(c *Call, call *pathCall) (Value, error) {
-			array, err := call.collectArray(c.getBuffer())
+			array, err := call.collectArray(c, c.getBuffer())
 			if err == nil {
 				err = array.CheckDepth()
 			}
@@ -109,7 +108,7 @@ func (t *table) addJSONPaths() {
 			if err != nil {
 				return nil, err
 			}
-			array, err := call.collectArray(nil)
+			array, err := call.collectArray(c, nil)
 			if err != nil {
 				return nil, err
 			}

@@ -26,7 +26,7 @@ type percentile struct {
 // maxPercentileBytes bounds the rows of one group.
 const maxPercentileBytes = 1 << 30
 
-func (p *percentile) AddRow(_ *Call, a []Value) error {
+func (p *percentile) AddRow(c *Call, a []Value) error {
 	if p.packed == nil {
 		p.packed = types.AppendPacked(nil, a[0])
 	}
@@ -36,7 +36,7 @@ func (p *percentile) AddRow(_ *Call, a []Value) error {
 	if len(p.packed) > maxPercentileBytes {
 		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "the rows of a percentile exceed the limit of %d MiB", maxPercentileBytes>>20)
 	}
-	return nil
+	return c.reserve((len(p.packed) + 4*len(p.offsets)) / 2) // They are copied only as they grow.
 }
 
 func (p *percentile) getRow(index float64) Value {

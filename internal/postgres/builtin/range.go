@@ -251,7 +251,7 @@ func (u *rangeUnion) AddRow(c *Call, a []Value) error {
 		_, err := u.GetResult(c)
 		return err
 	}
-	return nil
+	return c.reserveElements(2 * len(u.ranges))
 }
 
 func (u *rangeUnion) GetResult(c *Call) (Value, error) {

@@ -140,6 +140,9 @@ func (r *reference) compareFormats(t *testing.T, valueType *types.Type, input st
 	}
 	binary, err := valueType.AppendBinary(c, []byte{}, value)
 	r.compare(t, description+" in binary", formatValues(r.query(sql, [][]byte{[]byte(input)}, 1)), formatValues([][]byte{binary}, err))
+	if valueType == types.JSONPath { // It is stored as it was written, and its format can lack parentheses.
+		return
+	}
 	if parsed, err := valueType.ParseBinary(c, binary); err != nil || !bytes.Equal(types.AppendPacked(nil, parsed), types.AppendPacked(nil, value)) {
 		t.Errorf("%s changes on its way through the binary format: %v", description, err)
 	}
@@ -229,7 +232,7 @@ func (r *reference) evaluate(f *Function, rows [][]Value, argumentTypes []*types
 	case KindScalar:
 		result, err = r.call.DispatchScalar(rows[0])
 	case KindSetReturning:
-		source, err := r.call.DispatchRows(types.AppendRow(nil, rows[0]))
+		source, err := r.call.DispatchRows(types.AppendRow(nil, rows[0]), nil)
 		for range maxRowCount {
 			var row []Value
 			if err == nil {

@@ -156,8 +156,8 @@ func (t *table) addRegularExpressions() {
 			}
 			return newCount(1 + utf8.RuneCount(call.text[:offset]))
 		},
-		"regexp_split_to_array": func(_ *Call, call regexCall, search *regex.Search) (Value, error) {
-			return collectArray(types.Text, openSplit(call, search))
+		"regexp_split_to_array": func(c *Call, call regexCall, search *regex.Search) (Value, error) {
+			return collectArray(c, types.Text, openSplit(call, search))
 		},
 	} {
 		for _, f := range t.matchFunctions(patterns) {
@@ -225,21 +225,21 @@ func openSplit(call regexCall, search *regex.Search) RowSource {
 
 func replaceMatches(c *Call, call regexCall, search *regex.Search) (Value, error) {
 	output, copiedEnd := c.getBuffer(), 0
-	for number := int64(1); (call.occurrence == 0 || number <= call.occurrence) && len(output) <= query.MaxValueBytes; number++ {
+	for number := int64(1); (call.occurrence == 0 || number <= call.occurrence) && c.reserveValue(len(output)) == nil; number++ {
 		match := search.FindNext()
 		if match == nil {
 			break
 		}
 		if number >= call.occurrence {
-			output, copiedEnd = call.appendReplacement(append(output, call.text[copiedEnd:match[0]]...), match), match[1]
+			output, copiedEnd = call.appendReplacement(c, append(output, call.text[copiedEnd:match[0]]...), match), match[1]
 		}
 	}
 	return c.returnText(append(output, call.text[copiedEnd:]...))
 }
 
 // appendReplacement expands \1 to \9, \& and \\.
-func (call regexCall) appendReplacement(output []byte, match []int) []byte {
-	for rest := call.replacement; len(output) <= query.MaxValueBytes; {
+func (call regexCall) appendReplacement(c *Call, output []byte, match []int) []byte {
+	for rest := call.replacement; c.reserveValue(len(output)) == nil; {
 		plain, after, hasEscape := bytes.Cut(rest, []byte(`\`))
 		if output, rest = append(output, plain...), after; !hasEscape {
 			break

@@ -256,4 +256,5 @@ func (t *table) implementAll() {
 	t.addHstoreFunctions()
 	t.addCitextFunctions()
 	t.addSimilarityFunctions()
+	t.classifyMemoryUse()
 }

@@ -134,19 +134,19 @@ func (t *table) addTextFunctions() {
 	}
 	t.addScalar("lpad", func(c *Call, a []Value) (Value, error) { return padText(c, a, true) })
 	t.addScalar("rpad", func(c *Call, a []Value) (Value, error) { return padText(c, a, false) })
-	t.addScalar("repeat", func(_ *Call, a []Value) (Value, error) {
+	t.addScalar("repeat", func(c *Call, a []Value) (Value, error) {
 		count := int(max(a[1].Integer(), 0))
-		if err := types.CheckSize(count * len(a[0].Bytes())); err != nil {
+		if err := c.reserveValue(count * len(a[0].Bytes())); err != nil {
 			return Value{}, err
 		}
 		return query.NewTextBytes(bytes.Repeat(a[0].Bytes(), count)), nil
 	})
-	t.addScalar("replace", func(_ *Call, a []Value) (Value, error) {
+	t.addScalar("replace", func(c *Call, a []Value) (Value, error) {
 		text, old, replacement := a[0].Bytes(), a[1].Bytes(), a[2].Bytes()
 		if len(old) == 0 {
 			return a[0], nil
 		}
-		if err := types.CheckSize(len(text) + bytes.Count(text, old)*(len(replacement)-len(old))); err != nil {
+		if err := c.reserveValue(len(text) + bytes.Count(text, old)*(len(replacement)-len(old))); err != nil {
 			return Value{}, err
 		}
 		return query.NewTextBytes(bytes.ReplaceAll(text, old, replacement)), nil
@@ -167,7 +167,7 @@ func (t *table) addTextFunctions() {
 		if isNull(a[0]) {
 			return Value{}, nil
 		}
-		return collectArray(types.Text, openParts(a))
+		return collectArray(c, types.Text, openParts(a))
 	})
 	t.addRows("string_to_table", func(_ *Call, a []Value) (RowSource, error) { return openParts(a), nil })
 	t.addScalar("ascii", func(_ *Call, a []Value) (Value, error) {
@@ -236,7 +236,7 @@ func padText(c *Call, a []Value, isLeft bool) (Value, error) {
 	if missingCount <= 0 || fillCount == 0 {
 		return sliceCharacters(a[0], 0, a[1].Integer()), nil
 	}
-	if err := types.CheckSize(missingCount / fillCount * len(fill.Bytes())); err != nil {
+	if err := c.reserveValue(missingCount / fillCount * len(fill.Bytes())); err != nil {
 		return Value{}, err
 	}
 	output := c.getBuffer()

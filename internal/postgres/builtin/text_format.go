@@ -102,7 +102,7 @@ func joinValues(c *Call, values []Value, valueTypes []*types.Type, separator []b
 		if output, err = valueTypes[index].AppendText(&c.Context, output, value); err != nil {
 			return Value{}, err
 		}
-		if isFirst = false; len(output) > query.MaxValueBytes {
+		if isFirst = false; c.reserveValue(len(output)) != nil {
 			break
 		}
 	}
@@ -136,7 +136,7 @@ func formatText(c *Call, a []Value) (_ Value, err error) {
 		return Value{}, nil
 	}
 	f, output := formatter{call: c, arguments: a, rest: aliasText(a[0])}, c.getBuffer()
-	for len(output) <= query.MaxValueBytes {
+	for c.reserveValue(len(output)) == nil {
 		plain, rest, hasSpecifier := strings.Cut(f.rest, "%")
 		if output, f.rest = append(output, plain...), rest; !hasSpecifier {
 			break
@@ -246,7 +246,7 @@ func (f *formatter) appendSpecifier(output []byte) ([]byte, error) {
 		text = appendLiteral(nil, text)
 	}
 	paddingCount := max(max(width, -width)-utf8.RuneCount(text), 0)
-	if err := types.CheckSize(paddingCount); err != nil {
+	if err := f.call.reserveValue(paddingCount); err != nil {
 		return nil, err
 	}
 	if isLeftAligned || width < 0 {

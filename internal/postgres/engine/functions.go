@@ -37,7 +37,8 @@ func init() {
 	implement("lastval", (*Executor).callLastval)
 	implement("current_setting", (*Executor).callCurrentSetting)
 	implement("set_config", (*Executor).callSetConfig)
-	implementText("current_user session_user getpgusername", func(e *Executor) string { return e.names.user })
+	implementText("current_user getpgusername", func(e *Executor) string { return e.names.scope.Actor.Name })
+	implementText("session_user", func(e *Executor) string { return e.names.sessionUser })
 	implementText("current_database", func(e *Executor) string { return e.names.database })
 	implementText("current_query", func(e *Executor) string { return e.statement.SQL })
 	implementText("version", func(*Executor) string {
@@ -48,7 +49,7 @@ func init() {
 	})
 }
 
-func (e *Executor) resolveSequence(argument query.Value) (*catalog.Relation, error) {
+func (e *Executor) resolveSequence(argument query.Value, privileges catalog.Privileges) (*catalog.Relation, error) {
 	relation := e.names.scope.FindRelationByOID(catalog.OID(argument.Integer()))
 	if relation == nil {
 		return nil, query.NewSQLError(sqlstate.InternalError, "could not open relation with OID %d", argument.Integer())
@@ -56,7 +57,7 @@ func (e *Executor) resolveSequence(argument query.Value) (*catalog.Relation, err
 		return nil, query.NewSQLError(sqlstate.WrongObjectType, `cannot open relation "%s"`, relation.Name).
 			WithDetail("This operation is supported only for sequences.")
 	}
-	return relation, nil
+	return relation, e.checkSequencePrivilege(relation, privileges)
 }
 
 // recordCurrentValue sets the result of currval.
@@ -67,7 +68,7 @@ func (e *Executor) recordCurrentValue(oid catalog.OID, value int64) {
 }
 
 func (e *Executor) callNextval(arguments []query.Value) (query.Value, error) {
-	relation, err := e.resolveSequence(arguments[0])
+	relation, err := e.resolveSequence(arguments[0], drawingPrivileges)
 	if err != nil {
 		return query.Value{}, err
 	}
@@ -79,7 +80,7 @@ func (e *Executor) callNextval(arguments []query.Value) (query.Value, error) {
 }
 
 func (e *Executor) callSetval(arguments []query.Value) (query.Value, error) {
-	relation, err := e.resolveSequence(arguments[0])
+	relation, err := e.resolveSequence(arguments[0], catalog.PrivilegeUpdate)
 	if err != nil {
 		return query.Value{}, err
 	}
@@ -105,7 +106,7 @@ func (e *Executor) listCurrentValues() []query.SequenceValue {
 }
 
 func (e *Executor) callCurrval(arguments []query.Value) (query.Value, error) {
-	relation, err := e.resolveSequence(arguments[0])
+	relation, err := e.resolveSequence(arguments[0], currentValuePrivileges)
 	if err != nil {
 		return query.Value{}, err
 	}

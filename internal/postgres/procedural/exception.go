@@ -32,7 +32,11 @@ func matchesError(code string, failure *query.Error) bool {
 func runProtected(f *frame, b *block) (transfer, error) {
 	r, queueLength := f.runner, len(f.runner.queue)
 	r.protectedCount++
+	restoreEffects := r.Host.SaveEffects()
 	t, err := runStatements(f, b.body)
+	if err != nil {
+		restoreEffects()
+	}
 	r.protectedCount--
 	// A conflict, a timeout or a limit is the failure of an attempt, not of the statement, and has another class.
 	failure, _ := err.(*query.Error) //nolint:errorlint // A wrapped error is not that of a statement.

@@ -182,6 +182,7 @@ type iterator func() (bool, error)
 
 func runLoop(f *frame, l *loop) (transfer, error) {
 	defer f.truncateVariables(len(f.variables))
+	defer func(outerBytes int) { f.loopBytes = outerBytes }(f.loopBytes)
 	advance, err := startLoop(f, l)
 	var t transfer
 	passCount := 0
@@ -221,7 +222,7 @@ func startLoop(f *frame, l *loop) (iterator, error) {
 		return startArrayLoop(f, l, d)
 	}
 	set, err := f.runCommand(l.rows, d.conversion)
-	if err == nil && (set.plan == nil || !set.plan.ReturnsRows) {
+	if f.loopBytes += len(set.packed); err == nil && (set.plan == nil || !set.plan.ReturnsRows) {
 		err = query.NewSQLError("42P11", "cannot loop over a command that returns no rows")
 	} else if err == nil && set.rowCount == 0 {
 		err = f.assignRow(d, set.plan.Columns, nil)

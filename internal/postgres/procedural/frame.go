@@ -3,6 +3,7 @@ package procedural
 import (
 	"strconv"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/overload"
@@ -29,6 +30,9 @@ type frame struct {
 	handledError *query.Error
 	// keepsQueue leaves the AFTER triggers of the frame's statements to the enclosing statement.
 	keepsQueue bool
+	// memory covers the variables, the results, and the loopBytes of the rows that the running loops have yet to read.
+	memory    builtin.Reservation
+	loopBytes int
 }
 
 // foundIndex is that of the variable FOUND, which a function in SQL has under no name.
@@ -73,9 +77,17 @@ func (f *frame) runBody() error {
 	if err := r.countWork(); err != nil {
 		return err
 	}
+	if f.routine.IsSecurityDefiner {
+		previous, err := r.Host.SwitchRole(f.routine.GetOwner())
+		defer r.Host.SwitchRole(previous) //nolint:errcheck // A scope that is invalid fails the next statement.
+		if err != nil {
+			return err
+		}
+	}
 	r.callDepth++
 	transfer, err := runBlock(f, &f.routine.block)
 	r.callDepth--
+	defer f.memory.Release()
 	switch {
 	case err != nil || transfer.kind == transferReturn || f.routine.ReturnsSet:
 		return err
@@ -95,8 +107,25 @@ func (f *frame) getResults() []byte {
 }
 
 func (f *frame) addResult(value query.Value) (err error) {
-	f.results, err = appendRow(f.results, value)
-	return err
+	if f.results, err = appendRow(f.results, value); err != nil {
+		return err
+	}
+	return f.reserveMemory(len(f.results))
+}
+
+// reserveMemory follows the creation of a value or of rows of byteCount bytes.
+func (f *frame) reserveMemory(byteCount int) error {
+	if byteCount < 4<<10 { // The other values are charged once the next large one arises.
+		return nil
+	}
+	for index := range f.variables {
+		v := &f.variables[index]
+		byteCount += len(v.value.Bytes())
+		for _, value := range v.values {
+			byteCount += len(value.Bytes())
+		}
+	}
+	return f.memory.Grow(f.runner.Host.GetEnvironment().Memory, (byteCount+len(f.results)+f.loopBytes)/2) // These are rarely copied.
 }
 
 func runResult(f *frame, s *result) error {

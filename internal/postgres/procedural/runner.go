@@ -30,6 +30,10 @@ type Host interface {
 	SetSavepoint() error
 	EndSavepoint(rollsBack bool) error
 	AddNotice(notice query.Notice)
+	// SaveEffects returns a function that discards the later notifications and changes of settings.
+	SaveEffects() (restore func())
+	// SwitchRole makes the statement run as role, or as the session if that is 0.
+	SwitchRole(role catalog.OID) (previous catalog.OID, err error)
 }
 
 const (
@@ -44,11 +48,12 @@ type Runner struct {
 	Host Host
 
 	// The caches are valid for one version of a database and one search path.
-	version    uint64
-	searchPath []catalog.OID
-	routines   map[catalog.OID]*compiledRoutine
-	sites      map[siteKey]*site
-	typeNames  map[siteKey]ir.Typed
+	version         uint64
+	searchPath      []catalog.OID
+	temporarySchema catalog.OID
+	routines        map[catalog.OID]*compiledRoutine
+	sites           map[siteKey]*site
+	typeNames       map[siteKey]ir.Typed
 
 	callDepth, nestedDepth, workCount int
 	// protectedCount counts the open blocks with handlers, of which the outermost savepointCount have a savepoint.
@@ -86,8 +91,8 @@ func (r *Runner) countWork() error {
 // refreshCaches returns the current scope.
 func (r *Runner) refreshCaches() catalog.Scope {
 	scope := r.Host.GetScope()
-	if r.sites == nil || r.version != scope.Version || !slices.Equal(r.searchPath, scope.SearchPath) || max(len(r.sites), len(r.routines), len(r.typeNames)) > maxCacheEntryCount {
-		r.version, r.searchPath = scope.Version, scope.SearchPath
+	if r.sites == nil || r.version != scope.Version || r.temporarySchema != scope.TemporarySchema || !slices.Equal(r.searchPath, scope.SearchPath) || max(len(r.sites), len(r.routines), len(r.typeNames)) > maxCacheEntryCount {
+		r.version, r.searchPath, r.temporarySchema = scope.Version, scope.SearchPath, scope.TemporarySchema
 		r.routines, r.sites, r.typeNames = map[catalog.OID]*compiledRoutine{}, map[siteKey]*site{}, map[siteKey]ir.Typed{}
 	}
 	return scope

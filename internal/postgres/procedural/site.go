@@ -13,6 +13,7 @@ import (
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/lower"
 	"quorate/internal/postgres/overload"
+	"quorate/internal/postgres/privilege"
 	"quorate/internal/postgres/scan"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -36,6 +37,8 @@ type site struct {
 	parameters    []place
 	variableTypes []ir.Typed
 	resultTypes   []ir.Typed
+	// actorKey is that of the role whose privileges were checked.
+	actorKey string
 	// isOneRecord says that the only column is a whole result, although resultTypes are those of its fields.
 	isOneRecord bool
 }
@@ -121,7 +124,7 @@ func (f *frame) getScope() catalog.Scope {
 }
 
 func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *site, err error) {
-	s := &site{resultTypes: c.types}
+	s := &site{resultTypes: c.types, actorKey: f.runner.Host.GetScope().Actor.GetKey()}
 	if s.node, err = scan.Parse(sql); err != nil || isDefinition(s.node) {
 		return s, err
 	}
@@ -133,6 +136,9 @@ func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *s
 		return c.types
 	}
 	analyzed, err := analyze.AnalyzeStatement(context, s.node)
+	if err == nil {
+		err = privilege.CheckStatement(context.Scope, analyzed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +171,7 @@ func (f *frame) runCached(origin any, sql string, stack variableStack, c convers
 	r, key := f.runner, siteKey{origin, f.table}
 	r.refreshCaches()
 	s := r.sites[key]
-	if s == nil || !s.isValid(stack, c) {
+	if s == nil || s.actorKey != r.Host.GetScope().Actor.GetKey() || !s.isValid(stack, c) {
 		if s, err = f.compileSite(sql, stack, c); err != nil {
 			return set, err
 		}
@@ -197,9 +203,15 @@ func (f *frame) runSite(s *site, sql string, stack variableStack) (set resultSet
 	}
 	if s.compute != nil {
 		value, err := s.compute(&lower.Inputs{Context: r.getValues(), Environment: r.Host.GetEnvironment(), Parameters: parameters})
+		if err == nil {
+			err = f.reserveMemory(len(value.Bytes()))
+		}
 		return resultSet{site: s, onlyRow: []query.Value{value}, rowCount: 1}, err
 	}
-	if set.packed, set.rowCount, err = r.runPlan(s.plan, parameters); err != nil {
+	if set.packed, set.rowCount, err = r.runPlan(s.plan, parameters); err == nil {
+		err = f.reserveMemory(len(set.packed))
+	}
+	if err != nil {
 		return set, err
 	}
 	if s.plan.Verb == "SELECT" {

@@ -145,10 +145,10 @@ func (i *imports) Xgo_value(context, address, userData, isFinal int32) {
 	if aggregation := i.findAggregation(address, userData); aggregation != nil {
 		state := &i.functions.postgres
 		result, err := aggregation.GetResult(&state.call)
-		if isFinal != 0 && address != 0 {
+		if i.setPostgresResult(context, result, err); isFinal != 0 && address != 0 {
+			aggregation.Release()
 			state.aggregations.remove(i.memory.readInt32(address))
 		}
-		i.setPostgresResult(context, result, err)
 		return
 	}
 	result, err := i.getAccumulator(address, userData).GetResult()

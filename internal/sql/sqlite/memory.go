@@ -29,6 +29,8 @@ type linearMemory struct {
 	mapping, bytes  []byte
 	accessibleBytes int
 	budget          *memory.Budget
+	// heapBytes counts the reservations of functions for memory on Go's heap.
+	heapBytes int64
 	// refusal is set when growth is refused, until the next SetLimits.
 	refusal *query.Error
 }
@@ -57,12 +59,12 @@ func (m *linearMemory) reserve(maxBytes int, budget *memory.Budget) error {
 }
 
 func (m *linearMemory) release() {
-	m.budget.Release(int64(len(m.bytes)))
+	m.budget.Release(int64(len(m.bytes)) + m.heapBytes)
 	if err := unix.Munmap(m.mapping); err != nil {
 		panic(fmt.Sprintf("unmap %d bytes of SQLite memory: %v", cap(m.bytes), err))
 	}
 	memory.RecordMapping(-int64(len(m.bytes)))
-	m.bytes = nil
+	m.bytes, m.heapBytes = nil, 0
 }
 
 // Slice implements the module's Memory.
@@ -71,12 +73,7 @@ func (m *linearMemory) Slice() *[]byte { return &m.bytes }
 // Grow implements the module's Memory. It returns the previous page count, or -1.
 func (m *linearMemory) Grow(pageCount, _ int64) int64 {
 	size, growth := int64(len(m.bytes)), pageCount*memoryPageBytes
-	if limit := min(int64(len(m.mapping)), m.budget.LimitBytes()/8*7); size+growth > limit {
-		m.refusal = query.NewError(query.ClassLimit, "statement exceeds the memory limit of %d MiB", limit>>20)
-		return -1
-	}
-	if !m.budget.TryAcquire(growth) {
-		m.refusal = query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
+	if !m.tryAcquire(growth) {
 		return -1
 	}
 	if err := m.makeAccessible(int(size + growth)); err != nil {
@@ -87,6 +84,35 @@ func (m *linearMemory) Grow(pageCount, _ int64) int64 {
 	memory.RecordMapping(growth)
 	m.bytes = m.bytes[:size+growth]
 	return size / memoryPageBytes
+}
+
+// tryAcquire sets m.refusal if it fails.
+func (m *linearMemory) tryAcquire(growth int64) bool {
+	if limit := min(int64(len(m.mapping)), m.budget.LimitBytes()/8*7); int64(len(m.bytes))+m.heapBytes+growth > limit {
+		m.refusal = query.NewError(query.ClassLimit, "statement exceeds the memory limit of %d MiB", limit>>20)
+		return false
+	}
+	if !m.budget.TryAcquire(growth) {
+		m.refusal = query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
+		return false
+	}
+	return true
+}
+
+// ReserveHeap implements builtin.Memory.
+func (m *linearMemory) ReserveHeap(byteCount int) error {
+	if m.refusal != nil || !m.tryAcquire(int64(byteCount)) {
+		return m.refusal
+	}
+	m.heapBytes += int64(byteCount)
+	return nil
+}
+
+// ReleaseHeap implements builtin.Memory.
+func (m *linearMemory) ReleaseHeap(byteCount int) {
+	releasedBytes := min(int64(byteCount), m.heapBytes) // release has returned everything.
+	m.heapBytes -= releasedBytes
+	m.budget.Release(releasedBytes)
 }
 
 // makeAccessible permits access to at least byteCount bytes of the mapping.

@@ -26,10 +26,12 @@ const codePostgresFunction = 127<<8 | 1
 
 // postgresState is what the calls of package builtin keep in one Conn.
 type postgresState struct {
-	call      builtin.Call
-	arguments []query.Value
-	packed    []byte
-	failure   *query.Error
+	call builtin.Call
+	// defaultEnvironment serves statements without a session, such as those that build an index.
+	defaultEnvironment builtin.Environment
+	arguments          []query.Value
+	packed             []byte
+	failure            *query.Error
 	// isFailurePending is set until failure has been returned.
 	isFailurePending bool
 	// SQLite's memory holds the indexes of these.
@@ -59,15 +61,13 @@ func (t *handleTable[T]) remove(handle int32) {
 	t.objects[handle-1], t.freeHandles = nil, append(t.freeHandles, handle)
 }
 
-// defaultEnvironment serves statements without a session, such as those that build an index.
-var defaultEnvironment = &builtin.Environment{}
-
 // SetEnvironment supplies the session to the functions of PostgreSQL databases, and must precede each run of a statement.
 // nil stands for the default settings and no catalog.
 func (c *Conn) SetEnvironment(environment *builtin.Environment) {
 	if environment == nil {
-		environment = defaultEnvironment
+		environment = &c.functions.postgres.defaultEnvironment
 	}
+	environment.Memory = &c.memory
 	c.functions.postgres.isFailurePending = false
 	c.functions.postgres.call.StartStatement(environment)
 }
@@ -77,7 +77,7 @@ func (c *Conn) registerPostgresFunctions() (code int32) {
 	const flagInnocuous, flagDeterministic, anyArgumentCount = 0x200000, 0x800, -1
 	c.SetEnvironment(nil)
 	c.functions.postgres.call.FillRandom, c.functions.postgres.call.Sleep = c.config.Host.FillRandom, c.sleep
-	c.functions.postgres.call.Poll = c.pollFromFunction
+	c.functions.postgres.call.Poll, c.functions.postgres.call.MeasureTree = c.pollFromFunction, c.measureTree
 	register := func(name string, create func(handle, name, argumentCount, flags, userData int32) int32, flags, userData int32) {
 		address := c.copyString(name)
 		code = max(code, create(c.handle, address, anyArgumentCount, flagInnocuous|flags, userData))
@@ -109,7 +109,10 @@ func (c *Conn) pollFromFunction() error {
 	c.revocation.suspend()
 	defer c.revocation.resume()
 	c.recordProgress(stepsPerPoll)
-	return c.meter.interruption
+	if c.meter.interruption != nil {
+		return c.meter.interruption
+	}
+	return nil
 }
 
 // The layout of a sqlite3_value. Using it directly saves up to three calls for an argument, and an allocation for a result.
@@ -185,6 +188,7 @@ func (c *Conn) callPostgresScalar(context, userData, argumentCount, addresses in
 	}
 	result, err := state.call.DispatchScalar(arguments)
 	c.setPostgresResult(context, result, err)
+	state.call.Release()
 }
 
 func (c *Conn) setPostgresResult(context int32, result query.Value, err error) {

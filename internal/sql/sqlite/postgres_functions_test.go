@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/query"
 )
@@ -45,5 +46,40 @@ func TestPostgresDispatchers(t *testing.T) {
 	state := &conn.functions.postgres
 	if len(state.aggregations.freeHandles) != len(state.aggregations.objects) || len(state.cursors.freeHandles) != len(state.cursors.objects) {
 		t.Error("an aggregation or a cursor outlived its statement")
+	}
+}
+
+func TestFunctionsAreChargedToTheMemoryBudget(t *testing.T) {
+	conn, _ := openTestConn(t)
+	budget := memory.NewBudget(int64(len(conn.memory.bytes)) + 32<<20)
+	budget.Acquire(int64(len(conn.memory.bytes)))
+	conn.memory.budget.Release(int64(len(conn.memory.bytes)))
+	conn.memory.budget = budget
+	repeat, split := builtin.FindFunctions("repeat")[0].OID, builtin.FindFunctions("string_to_array")[0].OID
+	sortArray := builtin.FindFunctions("array_sort")[0].OID
+	const rows = " FROM (WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT n FROM s)"
+	aggregate := func(number int) string {
+		return fmt.Sprintf("length(pg_aggregate(%d, pg_call(%d, '%d', 1000)))", builtin.ConcatenateRows.OID, repeat, number)
+	}
+	var aggregates []string
+	for number := range 10 {
+		aggregates = append(aggregates, aggregate(number))
+	}
+	for sql, exceedsBudget := range map[string]bool{
+		fmt.Sprintf("SELECT length(pg_call(%d, 'x', 1000000 + n))", repeat) + rows + " WHERE n < 50":                   false,
+		fmt.Sprintf("SELECT length(pg_call(%d, 'x', 10000000))", repeat):                                               true,
+		"SELECT " + aggregate(1) + rows:                                                                                false,
+		"SELECT " + strings.Join(aggregates, ", ") + rows:                                                              true,
+		fmt.Sprintf("SELECT length(pg_call(%d, pg_call(%d, 'x', 500000), NULL))", split, repeat):                       false,
+		fmt.Sprintf("SELECT pg_call(%d, pg_call(%d, pg_call(%d, 'x', 500000), NULL), 1009)", sortArray, split, repeat): true,
+	} {
+		conn.SetLimits(NoLimits)
+		err := conn.ForEachRow(sql, func([]query.Value) error { return nil })
+		if exceedsBudget != (err != nil) || exceedsBudget && query.GetClass(err) != query.ClassLimit {
+			t.Errorf("%.100s: error %v, expected that of the memory limit: %t", sql, err, exceedsBudget)
+		}
+		if extraBytes := budget.UsedBytes() - int64(len(conn.memory.bytes)); extraBytes != 0 {
+			t.Errorf("%.100s leaves %d bytes reserved", sql, extraBytes)
+		}
 	}
 }

@@ -29,6 +29,7 @@ var rowModules = [...]struct {
 const handleOffset = -4
 
 type rowCursor struct {
+	builtin.Reservation
 	isCall, hasKeys bool
 	argumentColumn  int32
 	argument        []byte
@@ -107,7 +108,11 @@ func (c *Conn) getCursor(address int32) *rowCursor {
 }
 
 func (i *imports) Xgo_cur_filter(address, plan, _, _, arguments int32) int32 {
-	cursor, packed := i.getCursor(address), bytes.Clone(i.readValue(i.getArgument(arguments, 0)).Bytes())
+	cursor, packed := i.getCursor(address), i.readValue(i.getArgument(arguments, 0)).Bytes()
+	if err := cursor.Grow(&i.memory, len(packed)/2); err != nil { // There are two copies at most.
+		return i.recordPostgresError(err)
+	}
+	packed = bytes.Clone(packed)
 	if cursor.ordinal, cursor.argument = 0, packed; !cursor.isCall {
 		cursor.source = builtin.OpenPackedRows(packed)
 		return i.Xgo_cur_next(address)
@@ -117,7 +122,7 @@ func (i *imports) Xgo_cur_filter(address, plan, _, _, arguments int32) int32 {
 		packed = types.AppendRow(nil, append(call, query.NewInteger(int64(plan-1)), i.readValue(i.getArgument(arguments, 1))))
 	}
 	var err error
-	if cursor.source, err = i.functions.postgres.call.DispatchRows(packed); err != nil {
+	if cursor.source, err = i.functions.postgres.call.DispatchRows(packed, &cursor.Reservation); err != nil {
 		return i.recordPostgresError(err)
 	}
 	return i.Xgo_cur_next(address)
@@ -155,6 +160,7 @@ func (i *imports) Xgo_cur_rowid(address, result int32) int32 {
 func (i *imports) Xgo_cur_eof(address int32) int32 { return toInt32(i.getCursor(address).row == nil) }
 
 func (i *imports) Xgo_cur_close(address int32) int32 {
+	i.getCursor(address).Release()
 	i.functions.postgres.cursors.remove(i.memory.readInt32(address + handleOffset))
 	return codeOK
 }

@@ -1,0 +1,24 @@
+CREATE TABLE booking (id int PRIMARY KEY, during tstzrange, days daterange UNIQUE, prices nummultirange, seats int4range[]);
+INSERT INTO booking VALUES (1, '[2024-01-01 10:00,2024-01-01 12:00)', '[2024-01-01,2024-01-03]', '{[1.0,2],[5,)}', '{"[1,3]",empty}'),
+  (2, tstzrange('2024-01-01 11:00', NULL), daterange('2023-12-01', '2024-01-02', '(]'), '{}', NULL), (3, 'empty', '(,2024-01-01)', NULL, '{}'), (4, '(,)', 'empty', '{(,3)}', NULL);
+INSERT INTO booking (id, days) VALUES (5, '(2023-12-31,2024-01-04)');
+SELECT * FROM booking ORDER BY during;
+SELECT id FROM booking ORDER BY days DESC;
+SELECT id FROM booking ORDER BY prices;
+SELECT id FROM booking WHERE days = '[2024-01-01,2024-01-04)';
+SELECT id FROM booking WHERE days @> date '2024-01-02' ORDER BY 1;
+SELECT id FROM booking WHERE days @> '2024-01-02';
+SELECT id FROM booking WHERE timestamptz '2024-01-01 11:30' <@ during AND prices @> 1.5 ORDER BY 1;
+SELECT a.id, b.id, a.during * b.during FROM booking a JOIN booking b ON a.during && b.during AND a.id < b.id ORDER BY 1, 2;
+SELECT lower(days), upper(during), isempty(days), upper(days) - lower(days), range_merge(prices), days::datemultirange, to_json(days) FROM booking ORDER BY id;
+SELECT range_agg(days), range_intersect_agg(during) FILTER (WHERE id <> 3), range_agg(prices), count(DISTINCT days) FROM booking;
+SELECT id, range_agg(days) OVER (ORDER BY id ROWS 1 PRECEDING) FROM booking ORDER BY id;
+SELECT unnest(prices) FROM booking WHERE id = 1;
+SELECT int4multirange(int4range(1, 3), '[3,5)'), int4multirange(), 5 <@ ANY (seats), 2 <@ ANY (seats) FROM booking WHERE id = 1;
+SELECT int4range(1, 3) && numrange(1, 3);
+SELECT int4range(1, 3) @> 2::bigint;
+SELECT max(days) FROM booking;
+SELECT lower('A'), lower(NULL), upper('[1,2)');
+CREATE INDEX ON booking USING gist (during);
+CREATE INDEX ON booking (lower(days));
+SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'booking'::regclass ORDER BY 1;

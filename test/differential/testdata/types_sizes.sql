@@ -1,0 +1,13 @@
+CREATE TABLE small (id int PRIMARY KEY, name text);
+CREATE TABLE large (id int PRIMARY KEY, name text);
+CREATE INDEX large_name ON large (name);
+CREATE VIEW names AS SELECT name FROM small;
+INSERT INTO large SELECT n, repeat(md5(n::text), 3) FROM generate_series(1, 10000) n;
+SELECT pg_relation_size('small') < 10000, pg_table_size('large') BETWEEN 1000000 AND 1500000, pg_relation_size('large_name') BETWEEN 1000000 AND 2200000;
+SELECT pg_total_relation_size('large') = pg_table_size('large') + pg_indexes_size('large'), pg_database_size(current_database()) >= pg_total_relation_size('large');
+SELECT pg_relation_size('names'), pg_relation_size(999999), pg_indexes_size('large_name');
+SELECT pg_database_size('missing');
+BEGIN;
+INSERT INTO small SELECT * FROM large;
+SELECT pg_table_size('small') BETWEEN 1000000 AND 1500000;
+ROLLBACK;
