@@ -27,7 +27,7 @@ type Context struct {
 	ChooseResultTypes func(columns []ir.Column) []ir.Typed
 }
 
-// AnalyzeStatement analyzes a SELECT, VALUES, INSERT, UPDATE or DELETE.
+// AnalyzeStatement analyzes a SELECT, VALUES, INSERT, UPDATE, DELETE or MERGE.
 func AnalyzeStatement(c Context, node *ast.Node) (*ir.Statement, error) {
 	return runAnalysis(c, func(s *scope) *ir.Statement {
 		s.parameters = newParameterList(s)

@@ -68,6 +68,10 @@ func tryCoerce(s *scope, expression ir.Expr, target ir.Typed, context builtin.Ca
 	if target.Type.Base != nil {
 		return coerceToDomain(s, expression, target.Type, context)
 	}
+	if source := expression.GetType().Type.GetBase(); target.Type == types.Bit && context == builtin.CastExplicit && (source == types.Int4 || source == types.Int8) {
+		// The conversion itself needs the length.
+		expression = buildCall(s, "bit", expression, newInteger(types.Int4, int64(target.Modifier)))
+	}
 	converted := convertType(s, expression, target, context)
 	if converted == nil || target.Modifier < 0 || converted.GetType().Modifier == target.Modifier {
 		return converted

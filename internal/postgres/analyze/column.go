@@ -7,7 +7,6 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/overload"
@@ -93,12 +92,22 @@ func analyzeColumnRef(s *scope, node *ast.ColumnRef) ir.Expr {
 		failWith(query.NewSQLError(sqlstate.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
 			WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
 	case column != nil || variable != nil:
+	case len(qualifier) == 1 && name != "" && s.findItem("", qualifier[0]) != nil && hasRowFunction(s, qualifier[0], name):
+		// table.function is function(table).
+		row := &ast.Node{Node: &ast.Node_ColumnRef{ColumnRef: &ast.ColumnRef{Fields: node.Fields[:1], Location: node.Location}}}
+		return analyzeCall(s, &ast.FuncCall{Funcname: node.Fields[1:], Args: []*ast.Node{row}, Location: node.Location})
 	case len(qualifier) > 0:
 		fail(sqlstate.UndefinedColumn, "column %s.%s does not exist", resolveQualifier(s, qualifier).name, name)
 	default:
 		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, name)
 	}
 	return cmp.Or(column, variable)
+}
+
+// hasRowFunction reports whether exactly one function with the given name takes a whole row of the named item.
+func hasRowFunction(s *scope, itemName, name string) bool {
+	site := callSite{name: name, arguments: []ir.Expr{findColumnOrRow(s, []string{itemName}, "")}}
+	return len(overload.SelectCandidates(site.listCandidates(s), listTypes(site.arguments))) == 1
 }
 
 // findColumnOrRow returns nil if no source has the column. name is empty for *.
@@ -181,114 +190,4 @@ func listVisibleColumns(items []*namespaceItem) (columns []namedExpr) {
 		}
 	}
 	return columns
-}
-
-func requireFields(record ir.Expr) []ir.Column {
-	recordType := record.GetType()
-	if !overload.IsRecord(recordType.Type) {
-		fail(sqlstate.WrongObjectType, "type %s is not composite", recordType.Type)
-	}
-	fields := recordType.ListFields()
-	if fields == nil && recordType.Type == types.Record {
-		refuseFeature("access to the fields of a record whose columns are not known")
-	}
-	return fields
-}
-
-func selectField(record ir.Expr, index int, field ir.Column) ir.Expr {
-	if row, isRow := record.(*ir.Row); isRow {
-		return row.Values[index]
-	}
-	return &ir.Field{Typed: field.Typed, Record: record, Index: index}
-}
-
-func applyIndirection(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {
-	for len(steps) > 0 {
-		count := slices.IndexFunc(steps, func(step *ast.Node) bool { return step.GetAIndices() == nil })
-		if count != 0 {
-			if count < 0 {
-				count = len(steps)
-			}
-			base, steps = analyzeSubscript(s, base, steps[:count]), steps[count:]
-			continue
-		}
-		if steps[0].GetAStar() != nil {
-			fail(sqlstate.FeatureNotSupported, `row expansion via "*" is not supported here`)
-		}
-		base, steps = selectNamedField(base, steps[0].GetString_().GetSval()), steps[1:]
-	}
-	return base
-}
-
-func selectNamedField(record ir.Expr, name string) ir.Expr {
-	fields := requireFields(record)
-	index := slices.IndexFunc(fields, func(field ir.Column) bool { return field.Name == name })
-	if index < 0 {
-		fail(sqlstate.UndefinedColumn, `column "%s" not found in data type %s`, name, record.GetType().Type)
-	}
-	return selectField(record, index, fields[index])
-}
-
-func analyzeSubscript(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {
-	if base.GetType().Type.GetBase() == types.JSONB {
-		return analyzeJSONSubscript(s, base, steps)
-	}
-	return analyzeArraySubscript(s, base, steps)
-}
-
-func analyzeArraySubscript(s *scope, array ir.Expr, steps []*ast.Node) *ir.Subscript {
-	const maxDimensionCount = 6
-	arrayType := array.GetType()
-	element := arrayType.Type.GetBase().Element
-	switch {
-	case arrayType.Type == types.Name && len(steps) == 1 && !steps[0].GetAIndices().IsSlice:
-		element = types.Char
-	case arrayType.Type == types.Name || arrayType.Type == types.JSONB:
-		refuseFeature("this subscript of type %s", arrayType.Type)
-	case element == nil:
-		fail(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", arrayType.Type)
-	case len(steps) > maxDimensionCount:
-		fail(sqlstate.ProgramLimitExceeded, "number of array dimensions (%d) exceeds the maximum allowed (%d)", len(steps), maxDimensionCount)
-	}
-	analyzeBound := func(node *ast.Node) ir.Expr {
-		if node == nil {
-			return nil
-		}
-		bound := tryCoerce(s, analyzeExpr(s, node), ir.NewTyped(types.Int4), builtin.CastAssignment)
-		if bound == nil {
-			fail(sqlstate.DatatypeMismatch, "array subscript must have type integer")
-		}
-		return bound
-	}
-	subscript := &ir.Subscript{Typed: ir.Typed{Type: element, Modifier: arrayType.Modifier}, Array: array}
-	isSlice := slices.ContainsFunc(steps, func(step *ast.Node) bool { return step.GetAIndices().IsSlice })
-	for _, step := range steps {
-		indices := step.GetAIndices()
-		if indices.IsSlice {
-			subscript.Lower = append(subscript.Lower, analyzeBound(indices.Lidx))
-		} else if isSlice {
-			subscript.Lower = append(subscript.Lower, newInteger(types.Int4, 1))
-		}
-		subscript.Upper = append(subscript.Upper, analyzeBound(indices.Uidx))
-	}
-	if isSlice {
-		subscript.Type = element.Array
-	}
-	return subscript
-}
-
-// analyzeJSONSubscript reads a path of keys and indexes, all as text, as the operator #> does.
-func analyzeJSONSubscript(s *scope, document ir.Expr, steps []*ast.Node) ir.Expr {
-	path := &ir.Array{Typed: ir.NewTyped(types.Text.Array)}
-	for _, step := range steps {
-		if step.GetAIndices().IsSlice {
-			fail(sqlstate.DatatypeMismatch, "jsonb subscript does not support slices")
-		}
-		key := analyzeExpr(s, step.GetAIndices().Uidx)
-		if keyType := key.GetType().Type; !overload.CanCoerce(keyType, types.Text) && !overload.CanCoerce(keyType, types.Int4) {
-			fail(sqlstate.DatatypeMismatch, "subscript type %s is not supported", keyType)
-		}
-		path.Elements = append(path.Elements, tryCoerce(s, key, ir.NewTyped(types.Text), builtin.CastAssignment))
-	}
-	return buildOperator(s, "#>", document, path)
 }

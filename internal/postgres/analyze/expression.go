@@ -82,6 +82,8 @@ func analyzeExpr(s *scope, node *ast.Node) ir.Expr {
 		return analyzeJSONObject(s, content.JsonObjectConstructor)
 	case *ast.Node_JsonArrayConstructor:
 		return analyzeJSONArray(s, content.JsonArrayConstructor)
+	case *ast.Node_MergeSupportFunc:
+		return analyzeMergeActionName(s, content.MergeSupportFunc)
 	case *ast.Node_SetToDefault:
 		s.location = content.SetToDefault.Location
 		fail(sqlstate.SyntaxError, "DEFAULT is not allowed in this context")

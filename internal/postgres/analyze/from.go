@@ -119,7 +119,7 @@ func analyzeNamedSource(s *scope, node *ast.RangeVar) *ir.Source {
 
 func analyzeDerivedTable(s *scope, node *ast.RangeSubselect) *ir.Source {
 	items := s.items
-	if !node.Lateral {
+	if s.clause = (clause{name: "FROM clause of their own query level"}); !node.Lateral {
 		s.items = nil
 	}
 	source := newQuerySource(analyzeQuery(s, node.Subquery.GetSelectStmt()))

@@ -160,7 +160,13 @@ func (site *callSite) bindArguments(s *scope, match functionCandidate) *ir.Call 
 	parameterCount := len(function.ArgumentTypes)
 	switch {
 	case function.Variadic == types.Any && site.passesArray:
-		refuseFeature("the keyword VARIADIC in a call of %s", function.Name)
+		if site.arguments[len(site.arguments)-1].GetType().Type.GetBase().Element == nil {
+			fail(sqlstate.DatatypeMismatch, "VARIADIC argument must be an array")
+		}
+		if function.Kind != builtin.KindScalar {
+			refuseFeature("the keyword VARIADIC in a call of %s", function.Name)
+		}
+		call.Arguments, call.PassesArray = site.arguments, true
 	case function.Variadic == types.Any:
 		call.Arguments = site.arguments
 	case function.Variadic != nil && !site.passesArray && len(site.arguments) >= parameterCount:

@@ -110,7 +110,7 @@ func checkGrouping(s *scope, q *ir.Query) {
 			}
 		case *ir.Aggregate:
 			// An aggregate of a subquery reads the sources of that subquery.
-			if expression.Window == nil && !isInSubquery(q, expression) {
+			if expression.Window == nil && (slices.Contains(s.sources, expression.OuterSource) || !isInSubquery(q, expression)) {
 				if expression.IsWithinGroup {
 					for _, argument := range expression.Arguments {
 						walker.WalkExpr(argument)

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
 )
 
 // attachIndexes sets Source.Indexes for the tables of statement. It also pins the literals of each expression that
@@ -45,4 +46,21 @@ func attachIndexes(s *scope, statement *ir.Statement) {
 		}
 		return true
 	}}.WalkStatement(statement)
+}
+
+// analyzeIndex returns the definition of the index relation over source.
+func analyzeIndex(s *scope, source *ir.Source, relation *catalog.Relation) ir.IndexDefinition {
+	definition := ir.IndexDefinition{Relation: relation}
+	for _, key := range relation.Index.Keys {
+		if key.Expression == nil {
+			definition.Keys = append(definition.Keys, source.NewRef(key.Column-1))
+		} else {
+			definition.Keys = append(definition.Keys, resolveUnknown(s.analyzeStored(key.Expression, source)))
+		}
+	}
+	if stored := relation.Index.Predicate; stored != nil {
+		storedScope, predicate := s.analyzeStored(stored, source)
+		definition.Predicate = coerceArgument(storedScope, predicate, types.Bool, "WHERE")
+	}
+	return definition
 }

@@ -1,13 +1,13 @@
 package analyze
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
-	"quorate/internal/postgres/types"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -16,7 +16,9 @@ type rowBuilder struct {
 	scope  *scope
 	target *ir.Source
 	// listed holds the columns that receive the values of a row, in their order.
-	listed          []*catalog.Column
+	listed []*catalog.Column
+	// items has the explicit name of each, with its subscripts and fields.
+	items           []*ast.ResTarget
 	hasExplicitList bool
 	override        ast.OverridingKind
 	// stored holds the columns that the INSERT writes, and defaults the values of those that have needed one.
@@ -26,7 +28,7 @@ type rowBuilder struct {
 
 func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 	write.Verb, write.With, write.Target = ir.Insert, analyzeWith(s, node.WithClause), resolveTarget(s, node.Relation)
-	builder := newRowBuilder(s, write.Target, node)
+	builder := newRowBuilder(s, write.Target, node.Cols, node.Override)
 	switch selection := node.SelectStmt.GetSelectStmt(); {
 	case selection == nil:
 		write.Rows = &ir.Query{Values: [][]ir.Expr{builder.buildRow(nil)}}
@@ -48,21 +50,19 @@ func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 	analyzeReturning(s, write, node.ReturningClause)
 }
 
-func newRowBuilder(s *scope, target *ir.Source, node *ast.InsertStmt) *rowBuilder {
-	b := &rowBuilder{scope: s, target: target, hasExplicitList: node.Cols != nil, override: node.Override}
+func newRowBuilder(s *scope, target *ir.Source, columns []*ast.Node, override ast.OverridingKind) *rowBuilder {
+	b := &rowBuilder{scope: s, target: target, hasExplicitList: columns != nil, override: override}
 	b.stored = slices.DeleteFunc(target.Relation.ListColumns(), func(column *catalog.Column) bool { return column.Generated != nil })
 	if b.defaults = make([]ir.Expr, len(b.stored)); !b.hasExplicitList && s.view == nil {
 		b.listed = target.Relation.ListColumns()
 	}
-	for _, item := range node.Cols {
-		column := findTargetColumn(s, target.Relation, item.GetResTarget())
-		if item.GetResTarget().Indirection != nil {
-			refuseFeature(`inserting into a field or an element of column "%s"`, column.Name)
-		}
-		if slices.Contains(b.listed, column) {
+	for _, node := range columns {
+		item := node.GetResTarget()
+		column := findTargetColumn(s, target.Relation, item)
+		if index := slices.Index(b.listed, column); index >= 0 && (item.Indirection == nil || b.items[index].Indirection == nil) {
 			fail(sqlstate.DuplicateColumn, `column "%s" specified more than once`, column.Name)
 		}
-		b.listed = append(b.listed, column)
+		b.listed, b.items = append(b.listed, column), append(b.items, item)
 	}
 	return b
 }
@@ -88,10 +88,14 @@ func (b *rowBuilder) buildRow(values []ir.Expr) []ir.Expr {
 	byNumber := make([]ir.Expr, len(b.target.Columns)+1)
 	for index, value := range values {
 		column := b.listed[index]
-		if value == nil {
+		switch columnType := b.target.Columns[column.Number-1].Typed; {
+		case b.assignsPart(index):
+			value = assignPart(b.scope, cmp.Or[ir.Expr](byNumber[column.Number], newNull(columnType)), b.items[index].Indirection, value, column.Name)
+		case value == nil:
 			continue
+		default:
+			value = coerceToColumn(b.scope, value, columnType, column.Name)
 		}
-		value = coerceToColumn(b.scope, value, b.target.Columns[column.Number-1].Typed, column.Name)
 		switch {
 		case column.Identity != "" && b.override == ast.OverridingKind_OVERRIDING_USER_VALUE:
 		case column.Generated != nil:
@@ -109,9 +113,29 @@ func (b *rowBuilder) buildRow(values []ir.Expr) []ir.Expr {
 				b.defaults[index] = buildDefault(b.scope, column)
 			}
 			row[index] = b.defaults[index]
+		} else if ir.IsPartAssignment(row[index]) {
+			row[index] = checkAssignedParts(b.scope, row[index])
 		}
 	}
 	return row
+}
+
+// assignsPart reports whether the value with the given index goes to an element or a field of its column.
+func (b *rowBuilder) assignsPart(index int) bool {
+	return b.items != nil && b.items[index].Indirection != nil
+}
+
+// analyzeRow returns nil for each DEFAULT.
+func (b *rowBuilder) analyzeRow(nodes []*ast.Node) []ir.Expr {
+	values := make([]ir.Expr, 0, len(nodes))
+	for index, node := range nodes {
+		if node.GetSetToDefault() != nil {
+			values = append(values, nil)
+		} else {
+			values = append(values, analyzeExpandedList(b.scope, nodes[index:index+1])...)
+		}
+	}
+	return values
 }
 
 func (b *rowBuilder) analyzeValues(lists []*ast.Node) *ir.Query {
@@ -119,15 +143,7 @@ func (b *rowBuilder) analyzeValues(lists []*ast.Node) *ir.Query {
 	s.clause = clause{name: "VALUES", allowsSetFunctions: len(lists) == 1}
 	var rows [][]ir.Expr
 	for _, list := range lists {
-		nodes := list.GetList().Items
-		values := make([]ir.Expr, 0, len(nodes))
-		for index, node := range nodes {
-			if node.GetSetToDefault() != nil {
-				values = append(values, nil)
-			} else {
-				values = append(values, analyzeExpandedList(s, nodes[index:index+1])...)
-			}
-		}
+		values := b.analyzeRow(list.GetList().Items)
 		checkValuesLength(rows, len(values))
 		b.checkValueCount(len(values))
 		rows, q.Values = append(rows[:0], values), append(q.Values, b.buildRow(values))
@@ -142,109 +158,12 @@ func (b *rowBuilder) analyzeQuery(node *ast.SelectStmt) *ir.Query {
 	q := analyzeUntypedQuery(b.scope, node)
 	b.checkValueCount(len(q.Columns))
 	for index := range q.Columns {
-		resolveUnknownColumn(b.scope, q, index, b.target.Columns[b.listed[index].Number-1].Type)
+		target := b.target.Columns[b.listed[index].Number-1].Typed
+		if b.assignsPart(index) {
+			target = applyIndirection(b.scope, newNull(target), b.items[index].Indirection).GetType()
+		}
+		resolveUnknownColumn(b.scope, q, index, target.Type)
 	}
 	source := newQuerySource(q)
 	return projectSource(source, b.buildRow(listRefs(source)))
-}
-
-func analyzeOnConflict(s *scope, target *ir.Source, node *ast.OnConflictClause) *ir.OnConflict {
-	conflict, updates := &ir.OnConflict{}, node.Action == ast.OnConflictAction_ONCONFLICT_UPDATE
-	if s.location = node.Location; node.Infer == nil && updates {
-		fail(sqlstate.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
-	}
-	if node.Infer != nil {
-		conflict.Arbiters = inferArbiters(s, target, node.Infer)
-	}
-	for _, arbiter := range conflict.Arbiters {
-		if constraint := target.Relation.FindIndexConstraint(arbiter.Relation.OID); constraint != nil && constraint.IsDeferrable {
-			fail(sqlstate.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters")
-		}
-	}
-	if updates {
-		if s.view != nil {
-			refuseFeature("ON CONFLICT DO UPDATE on a view")
-		}
-		conflict.Excluded = newTableSource(s, target.Relation)
-		conflict.Excluded.Name, conflict.Excluded.HasAlias = "excluded", true
-		items := s.items
-		s.addSource(conflict.Excluded)
-		conflict.Assignments = analyzeAssignments(s, target, node.TargetList)
-		conflict.Where = analyzeCondition(s, clause{name: "WHERE"}, node.WhereClause)
-		s.items = items
-	}
-	return conflict
-}
-
-func inferArbiters(s *scope, target *ir.Source, node *ast.InferClause) (arbiters []ir.IndexDefinition) {
-	if node.Conname != "" {
-		constraint := target.Relation.FindConstraint(node.Conname)
-		if constraint == nil {
-			fail(sqlstate.UndefinedObject, `constraint "%s" for table "%s" does not exist`, node.Conname, target.Relation.Name)
-		}
-		if !constraint.IsKey() {
-			fail(sqlstate.WrongObjectType, "constraint in ON CONFLICT clause has no associated index")
-		}
-		return []ir.IndexDefinition{analyzeIndex(s, target, s.Scope.FindRelationByOID(constraint.Index))}
-	}
-	keys := make([]ir.Expr, len(node.IndexElems))
-	for index, element := range node.IndexElems {
-		keys[index] = analyzeInferenceKey(s, element.GetIndexElem())
-	}
-	terms := ir.SplitConjunction(analyzeCondition(s, clause{name: "index predicate", forbidsSubqueries: true}, node.WhereClause))
-	hasKeys := false
-	for _, relation := range s.Scope.ListIndexes(target.Relation.OID) {
-		if !relation.Index.IsUnique {
-			continue
-		}
-		if index := analyzeIndex(s, target, relation); containsAll(keys, index.Keys) && containsAll(index.Keys, keys) {
-			if hasKeys = true; containsAll(terms, ir.SplitConjunction(index.Predicate)) {
-				arbiters = append(arbiters, index)
-			}
-		}
-	}
-	if arbiters == nil && hasKeys && terms != nil {
-		refuseFeature("a condition of ON CONFLICT that does not repeat the predicate of the index")
-	}
-	if s.location = -1; arbiters == nil {
-		fail(sqlstate.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
-	}
-	return arbiters
-}
-
-func containsAll(expressions, sought []ir.Expr) bool {
-	return !slices.ContainsFunc(sought, func(expression ir.Expr) bool { return findEqual(expressions, expression) < 0 })
-}
-
-func analyzeInferenceKey(s *scope, node *ast.IndexElem) ir.Expr {
-	switch {
-	case node.Ordering != ast.SortByDir_SORTBY_DEFAULT || node.NullsOrdering != ast.SortByNulls_SORTBY_NULLS_DEFAULT:
-		fail(sqlstate.InvalidColumnReference, "ASC/DESC and NULLS FIRST/LAST are not allowed in ON CONFLICT clause")
-	case node.Opclass != nil || node.Opclassopts != nil || node.Collation != nil:
-		refuseFeature("an operator class or a collation in ON CONFLICT")
-	case node.Expr != nil:
-		return analyzeInClause(s, clause{name: "index expression", forbidsSubqueries: true}, node.Expr)
-	}
-	column := s.findLocalColumn(node.Name)
-	if column == nil {
-		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, node.Name)
-	}
-	return column
-}
-
-// analyzeIndex returns the definition of the index relation over source.
-func analyzeIndex(s *scope, source *ir.Source, relation *catalog.Relation) ir.IndexDefinition {
-	definition := ir.IndexDefinition{Relation: relation}
-	for _, key := range relation.Index.Keys {
-		if key.Expression == nil {
-			definition.Keys = append(definition.Keys, source.NewRef(key.Column-1))
-		} else {
-			definition.Keys = append(definition.Keys, resolveUnknown(s.analyzeStored(key.Expression, source)))
-		}
-	}
-	if stored := relation.Index.Predicate; stored != nil {
-		storedScope, predicate := s.analyzeStored(stored, source)
-		definition.Predicate = coerceArgument(storedScope, predicate, types.Bool, "WHERE")
-	}
-	return definition
 }

@@ -28,6 +28,8 @@ type scope struct {
 	// selection is nil in a write, and view is set if that names a view.
 	selection *ir.Select
 	view      *writtenView
+	// merge is set in the RETURNING of a MERGE.
+	merge *ir.Write
 }
 
 func (s *scope) newChild() *scope { return &scope{analysis: s.analysis, parent: s} }

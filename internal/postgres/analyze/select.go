@@ -156,6 +156,8 @@ func deriveColumnName(node *ast.Node, expression ir.Expr) (name string, isStrong
 		name = "coalesce"
 	case *ast.Node_GroupingFunc:
 		name = "grouping"
+	case *ast.Node_MergeSupportFunc:
+		name = "merge_action"
 	case *ast.Node_JsonObjectConstructor:
 		name = "json_object"
 	case *ast.Node_JsonArrayConstructor:

@@ -59,6 +59,14 @@ func (v *writtenView) listFilters() []ir.Expr {
 	return v.filters
 }
 
+// addViewFilters restricts condition, which may be nil, to the rows of the view that s writes.
+func addViewFilters(s *scope, condition ir.Expr) ir.Expr {
+	if filters := s.view.listFilters(); filters != nil {
+		return newLogical(ir.And, slices.Concat(filters, ir.SplitConjunction(condition))...)
+	}
+	return condition
+}
+
 // addTarget makes the columns of the table or view that s writes visible.
 func addTarget(s *scope, table *ir.Source) *namespaceItem {
 	item := s.addSource(table)

@@ -6,8 +6,6 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/ir"
-	"quorate/internal/postgres/types"
-	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -41,9 +39,6 @@ func analyzeWith(s *scope, node *ast.WithClause) (completed []*ir.CommonTable) {
 		s.location = definition.Location
 		if slices.ContainsFunc(entries, func(other *commonTableEntry) bool { return other.table.Name == definition.Ctename }) {
 			fail(sqlstate.DuplicateAlias, `WITH query name "%s" specified more than once`, definition.Ctename)
-		}
-		if definition.SearchClause != nil || definition.CycleClause != nil {
-			refuseFeature("SEARCH or CYCLE in WITH")
 		}
 		entries = append(entries, &commonTableEntry{node: definition, owner: s, completed: &completed, table: &ir.CommonTable{
 			Name:              definition.Ctename,
@@ -91,57 +86,10 @@ func (entry *commonTableEntry) analyzeDefinition(mayBeRecursive bool) {
 		table.Query = analyzeQuery(s, body)
 		entry.setColumns(table.Query.Columns)
 	}
+	if !table.IsRecursive && (entry.node.SearchClause != nil || entry.node.CycleClause != nil) {
+		fail(sqlstate.SyntaxError, "WITH query is not recursive")
+	}
 	entry.state, *entry.completed = stateComplete, append(*entry.completed, table)
-}
-
-// analyzeUnion analyzes a UNION whose right side may read the common table.
-func (entry *commonTableEntry) analyzeUnion(node *ast.SelectStmt) *ir.Query {
-	s := entry.owner.newChild()
-	with := analyzeWith(s, node.WithClause)
-	left := analyzeUntypedQuery(s, node.Larg)
-	entry.setColumns(left.Columns)
-	columns := entry.table.Columns
-	for index := range columns {
-		if columns[index].Table, columns[index].Number = 0, 0; columns[index].Type == types.Unknown {
-			columns[index].Type = types.Text
-		}
-	}
-	entry.state = stateRecursiveTerm
-	q := combineQueries(s, node, left, analyzeUntypedQuery(s, node.Rarg))
-	if entry.table.IsRecursive = len(entry.selfReferences) > 0; entry.table.IsRecursive {
-		entry.checkRecursion(node, q)
-	}
-	q = sortResult(s, q, node)
-	q.With = with
-	return q
-}
-
-func (entry *commonTableEntry) checkRecursion(node *ast.SelectStmt, union *ir.Query) {
-	name, term := entry.table.Name, union.SetOperation.Right
-	switch selection := term.Select; {
-	case hasSortOrLimit(node):
-		fail(sqlstate.FeatureNotSupported, "ORDER BY and LIMIT in a recursive query are not implemented")
-	case len(entry.selfReferences) > 1:
-		fail(sqlstate.InvalidRecursion, `recursive reference to query "%s" must not appear more than once`, name)
-	case selection == nil || !slices.Contains(ir.ListSources(selection.From...), entry.selfReferences[0]):
-		refuseFeature(`a recursive reference to query "%s" within a subquery`, name)
-	case slices.Contains(ir.ListNullableSources(selection.From...), entry.selfReferences[0]):
-		fail(sqlstate.InvalidRecursion, `recursive reference to query "%s" must not appear within an outer join`, name)
-	case selection.IsGrouped && selection.GroupBy == nil:
-		fail(sqlstate.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
-	case selection.IsDistinct && !node.All && term.OrderBy == nil && term.Limit == nil && term.Offset == nil && !selection.IsGrouped && !selection.HasWindows:
-		selection.IsDistinct = false // UNION removes the duplicates.
-	case !isPlainSelect(term) || selection.HasWindows || term.Limit != nil || term.Offset != nil || term.With != nil:
-		// SQLite runs the term for one row at a time, and PostgreSQL for all rows of the previous iteration.
-		refuseFeature("DISTINCT, GROUP BY, ORDER BY, LIMIT, WITH or a window in the recursive term of a query")
-	}
-	for index, column := range entry.table.Columns {
-		if overall := union.Columns[index]; overall.Type.OID != column.Type.OID || overall.Modifier != column.Modifier {
-			failWith(query.NewSQLError(sqlstate.DatatypeMismatch, `recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
-				name, index+1, column.Type.FormatName(column.Modifier), overall.Type.FormatName(overall.Modifier)).
-				WithHint("Cast the output of the non-recursive term to the correct type."))
-		}
-	}
 }
 
 // findCommonTable returns a new source that reads the innermost common table with the given name, or nil.

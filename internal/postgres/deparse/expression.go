@@ -159,15 +159,15 @@ func (p *printer) printCall(call *ir.Call) {
 	default:
 		p.printFunctionName(call.Function)
 		p.write("(")
-		p.printFunctionArguments(call.Function.Variadic, arguments)
+		p.printFunctionArguments(call.PassesArray || call.Function.Variadic != nil && call.Function.Variadic != types.Any, arguments)
 		p.write(")")
 	}
 }
 
-func (p *printer) printFunctionArguments(variadic *types.Type, arguments []ir.Expr) {
+func (p *printer) printFunctionArguments(passesArray bool, arguments []ir.Expr) {
 	for index, argument := range arguments {
 		p.writeIf(index > 0, ", ")
-		p.writeIf(index == len(arguments)-1 && variadic != nil && variadic != types.Any, "VARIADIC ")
+		p.writeIf(index == len(arguments)-1 && passesArray, "VARIADIC ")
 		p.printExpression(argument, true)
 	}
 }
@@ -192,6 +192,10 @@ func (p *printer) printSQLSyntax(call *ir.Call) bool {
 		p.write("(")
 		printList(p, reversed, " AT TIME ZONE ", func(operand ir.Expr) { p.printOperand(operand, call, false) })
 		p.write(")")
+	case name == "timezone":
+		p.write("(")
+		p.printOperand(arguments[0], call, false)
+		p.write(" AT LOCAL)")
 	case name == "substring" && arguments[1].GetType().Type == types.Int4:
 		printParts("SUBSTRING(", arguments, " FROM ", " FOR ")
 	case name == "position":
@@ -353,7 +357,7 @@ func (p *printer) printAggregate(e *ir.Aggregate) {
 	p.write("(")
 	p.writeIf(e.IsDistinct, "DISTINCT ")
 	p.writeIf(len(e.Arguments) == 0 && e.Function.Name == "count", "*")
-	if p.printFunctionArguments(nil, e.Arguments); len(e.OrderBy) > 0 {
+	if p.printFunctionArguments(false, e.Arguments); len(e.OrderBy) > 0 {
 		p.write(map[bool]string{false: " ORDER BY ", true: ") WITHIN GROUP (ORDER BY "}[e.IsWithinGroup])
 		p.printSortKeys(e.OrderBy, p.printKey)
 	}

@@ -97,8 +97,8 @@ func (p *printer) printCommonTables(tables []*ir.CommonTable) {
 	p.write(" WITH ")
 	p.writeIf(slices.ContainsFunc(tables, func(table *ir.CommonTable) bool { return table.IsRecursive }), "RECURSIVE ")
 	printList(p, tables, ", ", func(table *ir.CommonTable) {
-		if table.Query == nil {
-			p.refuse("a data-modifying statement in WITH")
+		if table.Query == nil || table.HasTraversal {
+			p.refuse("a data-modifying statement, SEARCH or CYCLE in WITH")
 			return
 		}
 		p.writeName(table.Name)

@@ -92,6 +92,8 @@ type Call struct {
 	// Operator is set if the call was written as an operator.
 	Operator  *builtin.Operator
 	Arguments []Expr
+	// PassesArray says that the last argument is an array of the variadic arguments of type "any".
+	PassesArray bool
 	// IsSQLSyntax marks a call with a syntax of its own, such as EXTRACT(... FROM ...).
 	IsSQLSyntax bool
 	// Body is set for a user's function that is one expression. It reads the arguments from Parameters.
@@ -251,14 +253,22 @@ type RowComparison struct {
 	Pairs []*Call
 }
 
-// Field is the field of a record with the given index.
+// Field reads the field of Record with the given index, or replaces it if Replacement is set.
 type Field struct {
 	Typed
-	Record Expr
-	Index  int
+	Record      Expr
+	Index       int
+	Replacement Expr
 }
 
-// Subscript reads an element or a slice of Array, or replaces it if Replacement is set.
+// IsPartAssignment reports whether expression is a Field or a Subscript with a Replacement.
+func IsPartAssignment(expression Expr) bool {
+	field, isField := expression.(*Field)
+	subscript, isSubscript := expression.(*Subscript)
+	return isField && field.Replacement != nil || isSubscript && subscript.Replacement != nil
+}
+
+// Subscript reads an element or a slice of Array, which may also be a jsonb, or replaces it if Replacement is set.
 type Subscript struct {
 	Typed
 	Array Expr
@@ -301,6 +311,8 @@ type Aggregate struct {
 	IsDistinct    bool
 	Filter        Expr
 	Window        *Window
+	// OuterSource is set for an aggregate that belongs to an outer query. It is a source of that query.
+	OuterSource *Source
 }
 
 // Grouping is GROUPING(Keys).

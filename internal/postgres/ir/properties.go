@@ -64,11 +64,21 @@ func IsJSONRecordFunction(function *builtin.Function) bool {
 	return !function.IsRoutine() && strings.HasPrefix(name, "json") && (strings.HasSuffix(name, "_to_record") || strings.HasSuffix(name, "_populate_record"))
 }
 
-// IsGroupAggregate reports whether expression is an aggregate without a window, or GROUPING.
+// IsGroupAggregate reports whether expression is GROUPING, or an aggregate of its own query without a window.
 func IsGroupAggregate(expression Expr) bool {
 	aggregate, isAggregate := expression.(*Aggregate)
 	_, isGrouping := expression.(*Grouping)
-	return isAggregate && aggregate.Window == nil || isGrouping
+	return isAggregate && aggregate.Window == nil && aggregate.OuterSource == nil || isGrouping
+}
+
+// HasOuterAggregate reports whether a subquery in expressions has an aggregate that belongs to the query of sources.
+func HasOuterAggregate(expressions []Expr, sources []*Source) (found bool) {
+	visitAll(expressions, Walker{EntersSubqueries: true, VisitExpr: func(expression Expr) bool {
+		aggregate, isAggregate := expression.(*Aggregate)
+		found = found || isAggregate && slices.Contains(sources, aggregate.OuterSource)
+		return !found
+	}}.WalkExpr)
+	return found
 }
 
 // IsWindowCall reports whether expression is a call with OVER.

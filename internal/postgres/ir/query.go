@@ -189,6 +189,8 @@ type CommonTable struct {
 	Write   *Write
 	// IsRecursive says that Query is a UNION whose right side reads this table.
 	IsRecursive bool
+	// HasTraversal says that Query also computes the columns of SEARCH or CYCLE.
+	HasTraversal bool
 	// IsMaterialized and IsNotMaterialized hold the keywords of the definition.
 	IsMaterialized    bool
 	IsNotMaterialized bool

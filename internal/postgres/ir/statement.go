@@ -32,9 +32,10 @@ const (
 	Insert Verb = "INSERT"
 	Update Verb = "UPDATE"
 	Delete Verb = "DELETE"
+	Merge  Verb = "MERGE"
 )
 
-// Write is an INSERT, an UPDATE or a DELETE.
+// Write is an INSERT, an UPDATE, a DELETE or a MERGE.
 type Write struct {
 	Verb Verb
 	With []*CommonTable
@@ -51,16 +52,41 @@ type Write struct {
 	InsertedColumns []int
 	OnConflict      *OnConflict
 
-	// From is FROM of an UPDATE, or USING of a DELETE.
+	// From is FROM of an UPDATE, or USING of a DELETE or a MERGE. Where is the join condition of a MERGE.
 	From        []FromItem
 	Assignments []Assignment
 	Where       Expr
+	Actions     []MergeAction
 
-	// Former is the row before an INSERT or an UPDATE, if Returning reads it.
-	Former    *Source
-	Returning []Expr
+	// Former and Latter are the old and the new row, if Returning reads them and Target is not always that row.
+	Former, Latter *Source
+	// ActionName is merge_action(), if Returning calls it.
+	ActionName *Placeholder
+	Returning  []Expr
 	// Columns describes Returning.
 	Columns []Column
+}
+
+// MatchKind selects rows of the join of a MERGE.
+type MatchKind uint8
+
+// The kinds of WHEN clauses.
+const (
+	Matched MatchKind = iota
+	NotMatchedBySource
+	NotMatchedByTarget
+)
+
+// MergeAction is a WHEN clause of a MERGE.
+type MergeAction struct {
+	Match MatchKind
+	// Condition is nil without AND.
+	Condition Expr
+	// Verb is empty for DO NOTHING.
+	Verb Verb
+	// Those of an INSERT include the defaults, and ListedColumns holds the other columns.
+	Assignments   []Assignment
+	ListedColumns []*catalog.Column
 }
 
 // Assignment sets the column Target.Columns[Index] to Value, which has its type.

@@ -24,11 +24,15 @@ func (e *NullIf) visitOperands(visit func(Expr))   { visit(e.Equality) }
 func (e *Choice) visitOperands(visit func(Expr))   { visitAll(e.Operands, visit) }
 func (e *Array) visitOperands(visit func(Expr))    { visitAll(e.Elements, visit) }
 func (e *Row) visitOperands(visit func(Expr))      { visitAll(e.Values, visit) }
-func (e *Field) visitOperands(visit func(Expr))    { visit(e.Record) }
 func (e *Subquery) visitOperands(visit func(Expr)) { visit(e.Condition) }
 func (e *Grouping) visitOperands(visit func(Expr)) { visitAll(e.Keys, visit) }
 func (e *Cast) visitOperands(visit func(Expr))     { visit(e.Operand) }
 func (e *Keyword) visitOperands(visit func(Expr))  { visit(e.Value) }
+
+func (e *Field) visitOperands(visit func(Expr)) {
+	visit(e.Record)
+	visit(e.Replacement)
+}
 
 func (e *Case) visitOperands(visit func(Expr)) {
 	visit(e.Operand)
@@ -170,6 +174,10 @@ func (w Walker) WalkWrite(write *Write) {
 	}
 	w.walkAssignments(write.Assignments)
 	w.WalkExpr(write.Where)
+	for _, action := range write.Actions {
+		w.WalkExpr(action.Condition)
+		w.walkAssignments(action.Assignments)
+	}
 	if conflict := write.OnConflict; conflict != nil {
 		w.walkAssignments(conflict.Assignments)
 		w.WalkExpr(conflict.Where)

@@ -24,27 +24,8 @@ func renderBuffer(r *renderer, b buffer, count int) (table string, columns []str
 type sharedTable struct {
 	// rows is set if a step has computed the table.
 	rows *buffer
-	// isRendered says that a step has the definition of the table.
-	isRendered bool
-}
-
-// lowerSharedTables adds the steps of the tables that write, or that must have the same rows in several steps.
-func lowerSharedTables(p *planner, tables []*ir.CommonTable) {
-	if tables == nil {
-		return
-	}
-	p.sharedTables = map[*ir.CommonTable]*sharedTable{}
-	hasWrites := slices.ContainsFunc(tables, func(table *ir.CommonTable) bool { return table.Write != nil })
-	for _, table := range tables {
-		p.sharedTables[table] = &sharedTable{}
-	}
-	for _, table := range tables {
-		if table.Write != nil {
-			p.sharedTables[table].rows = lowerNestedWrite(p, table.Write)
-		} else if hasWrites && table.ReferenceCount > 1 && !table.IsRecursive && isVolatileTable(table) {
-			p.sharedTables[table].rows = new(bufferQuery(p, table.Query))
-		}
-	}
+	// isRendered says that a step has the definition of the table, and isPulled that the steps that it needs exist.
+	isRendered, isPulled bool
 }
 
 func bufferQuery(p *planner, q *ir.Query) buffer {
@@ -82,7 +63,12 @@ func renderDefinition(r *renderer, table *ir.CommonTable) string {
 	name, keyword := r.newAlias(), " AS ("
 	r.tableNames[table] = recursionPrefix + name
 	isVolatile := !table.IsRecursive && table.Query.GetUsage().IsVolatile
-	sql := renderQuery(r, table.Query, queryOptions{isTable: true, isBarrier: isVolatile})
+	var sql string
+	if table.IsRecursive {
+		sql = renderRecursion(r, table)
+	} else {
+		sql = renderQuery(r, table.Query, queryOptions{isTable: true, isBarrier: isVolatile})
+	}
 	r.tableNames[table] = name
 	switch {
 	case table.IsRecursive: // Materializing it would keep an outer LIMIT from ending the recursion.
@@ -96,7 +82,7 @@ func renderDefinition(r *renderer, table *ir.CommonTable) string {
 
 // isSelfReference reports whether source is the current row of a recursive table.
 func isSelfReference(r *renderer, source *ir.Source) bool {
-	return source.CommonTable != nil && strings.HasPrefix(r.tableNames[source.CommonTable], recursionPrefix)
+	return source.CommonTable != nil && strings.HasPrefix(r.tableNames[source.CommonTable], recursionPrefix) && r.workingTables[source.CommonTable] == ""
 }
 
 // placeCommonTable also reports whether the rows come from a table-valued function.
@@ -105,6 +91,11 @@ func placeCommonTable(r *renderer, source *ir.Source) (sql string, isVirtual boo
 	shared := r.sharedTables[table]
 	if shared != nil && shared.rows != nil {
 		sql, columns := renderBuffer(r, *shared.rows, len(source.Columns))
+		r.placements[source] = &placement{columns: columns}
+		return sql, true
+	}
+	if rows := r.workingTables[table]; rows != "" {
+		sql, columns := renderPackedTable(r, rows, len(source.Columns))
 		r.placements[source] = &placement{columns: columns}
 		return sql, true
 	}

@@ -42,7 +42,7 @@ func compileEvaluation(expression ir.Expr) binding {
 			return bindCast(node, operand)
 		}
 	case *ir.Call:
-		if operands := compileOperands(node.Arguments...); operands != nil && node.Function.Scalar != nil && node.Function.Volatility != builtin.Volatile {
+		if operands := compileOperands(node.Arguments...); operands != nil && node.Function.Scalar != nil && !node.PassesArray && node.Function.Volatility != builtin.Volatile {
 			return bindCall(node.Function, operands, listTypes(node.Arguments))
 		}
 	case *ir.Test:

@@ -2,7 +2,6 @@ package lower
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -80,7 +79,7 @@ func renderNode(r *renderer, expression ir.Expr) string {
 	case *ir.Row:
 		return renderRow(r, node)
 	case *ir.Field:
-		return formatField(renderExpr(r, node.Record), node.Index)
+		return renderField(r, node)
 	case *ir.Subscript:
 		return renderSubscript(r, node)
 	case *ir.Subquery:
@@ -193,6 +192,9 @@ func renderCall(r *renderer, call *ir.Call, arguments []string) string {
 	if function.Name == "nextval" || function.Name == "setval" {
 		r.plan.IsWrite = true
 	}
+	if call.PassesArray {
+		return builtin.CallVariadic.FormatCall(append(arguments, formatOID(function.OID)), append(listTypes(call.Arguments), types.ObjectID))
+	}
 	if function.Volatility == builtin.Immutable {
 		return function.FormatCall(arguments, listStoredTypes(call.Arguments))
 	}
@@ -296,66 +298,4 @@ func renderRowComparison(r *renderer, node *ir.RowComparison) string {
 		left, right = append(left, leftSQL), append(right, rightSQL)
 	}
 	return "((" + joinList(left) + ") " + node.Pairs[0].Function.Native + " (" + joinList(right) + "))"
-}
-
-func formatEmptyArray(arrayType *types.Type) string {
-	empty, err := arrayType.ParseText(&types.Context{}, []byte("{}"))
-	if err != nil {
-		panic(failure{err})
-	}
-	return FormatValue(empty)
-}
-
-func renderArray(r *renderer, array *ir.Array) string {
-	switch {
-	case len(array.Elements) == 0:
-		return formatEmptyArray(array.Type)
-	case array.IsNested:
-		return formatHelperCall(builtin.StackArrays, renderList(r, array.Elements), listStoredTypes(array.Elements))
-	case len(array.Elements) > maxInlineCount && !r.isSchema && isBindable(array):
-		return r.addBinding(array, compileBinding(r.planner, array))
-	}
-	return formatHelperCall(builtin.MakeArray, renderList(r, array.Elements), listStoredTypes(array.Elements))
-}
-
-func formatRecord(fields []ir.Column, values []string) string {
-	var arguments []string
-	var argumentTypes []*types.Type
-	for index, field := range fields {
-		arguments, argumentTypes = append(arguments, quoteString(field.Name), values[index]), append(argumentTypes, types.Text, field.Type)
-	}
-	return formatHelperCall(builtin.MakeNamedRecord, arguments, argumentTypes)
-}
-
-func formatField(record string, index int) string {
-	return builtin.GetField.FormatCall([]string{record, strconv.Itoa(index)}, nil)
-}
-
-func renderRow(r *renderer, row *ir.Row) string {
-	return guardNullExtension(r, row.Source, formatRecord(row.ListFields(), renderList(r, row.Values)))
-}
-
-func renderSubscript(r *renderer, node *ir.Subscript) string {
-	if node.Replacement != nil {
-		arguments := append([]ir.Expr{node.Array, node.Replacement}, node.Upper...)
-		return builtin.SetElement.FormatCall(renderList(r, arguments), listStoredTypes(arguments))
-	}
-	arguments := []string{renderExpr(r, node.Array)}
-	if node.Array.GetType().Type == types.Name { // It is an array of 64 bytes, counted from 0.
-		index := renderRepeatable(r, node.Upper[0])
-		return "CASE WHEN " + index + " BETWEEN 0 AND 63 THEN CAST(substr(CAST(" + arguments[0] + " AS BLOB), " + index + " + 1, 1) AS TEXT) END"
-	}
-	if node.Lower == nil {
-		return builtin.GetElement.FormatCall(append(arguments, renderList(r, node.Upper)...), nil)
-	}
-	renderBound := func(bound ir.Expr, extreme int) string {
-		if bound == nil {
-			return strconv.Itoa(extreme)
-		}
-		return renderExpr(r, bound)
-	}
-	for index := range node.Upper {
-		arguments = append(arguments, renderBound(node.Lower[index], math.MinInt32), renderBound(node.Upper[index], math.MaxInt32))
-	}
-	return builtin.GetSlice.FormatCall(arguments, nil)
 }

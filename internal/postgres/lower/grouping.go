@@ -13,7 +13,8 @@ func (b *selectBuilder) applyGrouping() {
 	s := b.query.Select
 	// SQLite groups a query without GROUP BY only if its select list has an aggregate.
 	isImplicit := s.GroupBy == nil && !slices.ContainsFunc(s.Targets, hasCertainAggregate)
-	if s.GroupingSets == nil && !isImplicit && !s.HasSetFunctions && !b.hasInSubquery(ir.IsGroupAggregate) {
+	if s.GroupingSets == nil && !isImplicit && !s.HasSetFunctions && !b.hasInSubquery(ir.IsGroupAggregate) &&
+		!ir.HasOuterAggregate(slices.Concat(b.pending, b.having), b.sources) {
 		return
 	}
 	having := b.having
@@ -38,7 +39,7 @@ func (b *selectBuilder) applyGrouping() {
 func hasCertainAggregate(target ir.Expr) bool {
 	switch node := target.(type) {
 	case *ir.Aggregate:
-		return node.Window == nil
+		return ir.IsGroupAggregate(node)
 	case *ir.Cast:
 		return hasCertainAggregate(node.Operand)
 	case *ir.Call:

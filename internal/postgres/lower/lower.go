@@ -18,14 +18,19 @@ func LowerStatement(statement *ir.Statement) (*Plan, error) {
 		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}
 		if write := statement.Write; write != nil {
 			plan.Verb, plan.ReturnsRows = string(write.Verb), write.Returning != nil
-			lowerSharedTables(p, write.With)
+			addSharedTables(p, write.With)
+			lowerPulledTables(p, write, func(w ir.Walker) { w.WalkWrite(omitWith(write)) })
 			lowerMainWrite(p, write)
 		} else {
-			lowerSharedTables(p, statement.Query.With)
+			body := *statement.Query
+			addSharedTables(p, body.With)
+			body.With = nil
+			lowerPulledTables(p, nil, func(w ir.Walker) { w.WalkQuery(&body) })
 			hoistCalls(p, statement.Query)
 			r := p.newRenderer()
 			r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
 		}
+		lowerUnreadWrites(p)
 		for index, literal := range statement.Literals {
 			if literal.IsPinned || !p.isLiteralBound[index] {
 				plan.PinnedLiterals = append(plan.PinnedLiterals, index)
@@ -75,6 +80,10 @@ type planner struct {
 	isLiteralBound []bool
 	// sharedTables holds the common tables of the outermost WITH, which any step may read.
 	sharedTables map[*ir.CommonTable]*sharedTable
+	// pendingWrites holds those that write and have no steps yet.
+	pendingWrites []*ir.CommonTable
+	// heldTriggers holds the AFTER triggers of the writes in WITH whose rows the next write reads.
+	heldTriggers []*StatementTriggers
 	// lockedRows holds the results of the locking subqueries.
 	lockedRows   map[*ir.Query]buffer
 	hoistedCalls map[*ir.Call]buffer
@@ -132,6 +141,8 @@ type renderer struct {
 	substitutes map[ir.Expr]string
 	undoLog     []substitution
 	tableNames  map[*ir.CommonTable]string
+	// workingTables holds the packed rows of the previous iteration, while renderIterations renders a recursive term.
+	workingTables map[*ir.CommonTable]string
 	// definitions holds the shared tables that the step reads, each after those that it reads itself.
 	definitions []string
 }

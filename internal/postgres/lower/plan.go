@@ -9,7 +9,7 @@ import (
 type Plan struct {
 	// Steps run in order, and as one atomic statement.
 	Steps []Step
-	// Verb is SELECT, INSERT, UPDATE or DELETE.
+	// Verb is SELECT, INSERT, UPDATE, DELETE or MERGE.
 	Verb string
 	// ReturnsRows is false for a write without RETURNING. A query may return rows that have no Columns.
 	ReturnsRows    bool
@@ -34,7 +34,7 @@ type Output uint8
 const (
 	// OutputNone discards the rows.
 	OutputNone Output = iota
-	// OutputResult delivers the first len(Plan.Columns) values of each row. Only the last step has it.
+	// OutputResult delivers the first len(Plan.Columns) values of each row. At most one step has it.
 	OutputResult
 	// OutputBuffer appends each row, with types.AppendRow, to Inputs.Buffers at the index of the step.
 	OutputBuffer
@@ -43,7 +43,7 @@ const (
 // Step is one statement of SQLite. A query may end with a locking clause, which package session implements.
 type Step struct {
 	SQL string
-	// Action, a *RoutineCall, a *RowWrite or a *RowCount, replaces SQL. Package procedural runs it.
+	// Action, a *RoutineCall, *RowWrite, *RowMerge, *RowCount or *StatementTriggers, replaces SQL. Package procedural runs it.
 	Action any
 	Output Output
 	// CountsRows says that the number of rows that the step changes is that of the command tag.

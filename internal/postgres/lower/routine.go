@@ -63,22 +63,6 @@ func hoistCalls(p *planner, q *ir.Query) {
 	}
 }
 
-// findReadingRoutine returns a function of the given volatility that write calls for its rows and that may read its
-// table, or nil. A stable function must not see the earlier rows of the write, and a volatile one must.
-func findReadingRoutine(p *planner, write *ir.Write, volatility builtin.Volatility) (found *catalog.Routine) {
-	database, search := p.statement.Database, *write
-	search.With, search.Returning = nil, nil
-	ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
-		if call, isCall := expression.(*ir.Call); isCall && call.Function.IsRoutine() && call.Function.Volatility == volatility && !ir.IsSetFunction(call) {
-			if routine := database.FindRoutineByOID(call.Function.OID); database.MayReadTable(routine, write.Target.Relation) {
-				found = routine
-			}
-		}
-		return found == nil
-	}}.WalkWrite(&search)
-	return found
-}
-
 func addCallSteps(p *planner, call *ir.Call) {
 	r := p.newRenderer()
 	arguments := r.addStep("SELECT "+formatTargets(renderList(r, call.Arguments)), OutputBuffer, false)
@@ -109,6 +93,9 @@ func renderRoutineCall(r *renderer, call *ir.Call) string {
 	}
 	if r.isSchema {
 		refuseFeature("function %s, which is not one SQL expression, in a definition", function.Name)
+	}
+	for oid := range r.changes {
+		refuseSnapshotReaders(r.planner, r.statement.Database.FindRelationByOID(oid), []ir.Expr{call})
 	}
 	// The statement must be a write before it starts, for the function to draw from a sequence.
 	if body := strings.ToLower(r.statement.Database.FindRoutineByOID(function.OID).Body); strings.Contains(body, "nextval") || strings.Contains(body, "setval") {

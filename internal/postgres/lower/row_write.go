@@ -1,13 +1,14 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
-	"quorate/internal/query"
 )
 
 // RowWrite is the Action of a step that writes one row at a time, so that triggers can run in between.
@@ -19,6 +20,9 @@ type RowWrite struct {
 	Event catalog.TriggerEvent
 	// A row of RowStep has the rowid unless this is an INSERT, the values of Columns, and the values to carry.
 	RowStep int
+	// Compute, if set, makes such a row, with one more value, of each row of RowStep in Inputs.Row. It has one step
+	// for all rows, or one for each.
+	Compute []Step
 	// Columns holds the numbers of the columns that the statement inserts or sets.
 	Columns   []int
 	HasOutput bool
@@ -59,62 +63,124 @@ func listAssignedNumbers(assignments []ir.Assignment) (numbers []int) {
 	return numbers
 }
 
-// planRowWrite returns nil unless write fires triggers, or must tell the inserted rows from the updated ones.
-func planRowWrite(p *planner, write *ir.Write) *RowWrite {
-	database, table := p.statement.Database, write.Target.Relation
-	w := &RowWrite{Table: table, Event: triggerEvents[write.Verb], Columns: listAssignedNumbers(write.Assignments)}
-	w.Triggers, w.TriggeredKeys = database.ListFiredTriggers(table.OID, w.Event, w.Columns), database.ListTriggeredKeys(table.OID, w.Event, w.Columns)
-	if conflict := write.OnConflict; conflict != nil && conflict.Excluded != nil {
-		w.UpdatedColumns = listAssignedNumbers(conflict.Assignments)
-		w.UpdateTriggers = database.ListFiredTriggers(table.OID, catalog.EventUpdate, w.UpdatedColumns)
-		w.TriggeredKeys = database.ListTriggeredKeys(table.OID, catalog.EventUpdate, w.UpdatedColumns)
+// listEvents returns what write may do to a row, in the order of the BEFORE triggers of the statement.
+func listEvents(write *ir.Write) (events []catalog.TriggerEvent) {
+	for _, verb := range [...]ir.Verb{ir.Insert, ir.Update, ir.Delete} {
+		if write.Verb == verb || verb == ir.Update && isUpsert(write) || slices.ContainsFunc(write.Actions, func(action ir.MergeAction) bool { return action.Verb == verb }) {
+			events = append(events, triggerEvents[verb])
+		}
 	}
-	readsFormerRow := write.Verb == ir.Insert && (write.Former != nil || slices.ContainsFunc(write.Target.Columns, isLockerColumn))
-	if len(w.Triggers)+len(w.UpdateTriggers)+len(w.TriggeredKeys) == 0 && !readsFormerRow {
-		return nil
+	return events
+}
+
+func isUpsert(write *ir.Write) bool {
+	return write.OnConflict != nil && write.OnConflict.Excluded != nil
+}
+
+// listUpdates returns the assignments of all parts of write that update a row.
+func listUpdates(write *ir.Write) []ir.Assignment {
+	if isUpsert(write) {
+		return write.OnConflict.Assignments
 	}
-	return w
+	assignments := write.Assignments
+	for _, action := range write.Actions {
+		if action.Verb == ir.Update {
+			assignments = append(assignments, action.Assignments...)
+		}
+	}
+	return assignments
+}
+
+func listTriggers(p *planner, write *ir.Write, event catalog.TriggerEvent) []*catalog.Trigger {
+	return p.statement.Database.ListFiredTriggers(write.Target.Relation.OID, event, listAssignedNumbers(listUpdates(write)))
+}
+
+func listTriggeredKeys(p *planner, write *ir.Write, event catalog.TriggerEvent) []catalog.TableConstraint {
+	return p.statement.Database.ListTriggeredKeys(write.Target.Relation.OID, event, listAssignedNumbers(listUpdates(write)))
+}
+
+func firesTriggers(p *planner, write *ir.Write) bool {
+	return slices.ContainsFunc(listEvents(write), func(event catalog.TriggerEvent) bool {
+		return len(listTriggers(p, write, event))+len(listTriggeredKeys(p, write, event)) > 0
+	})
+}
+
+// needsRowWrite reports whether write must change one row at a time, or tell the inserted rows from the updated ones.
+func needsRowWrite(p *planner, write *ir.Write, keepsFormerRows bool) bool {
+	readsFormerRow := write.Verb == ir.Insert && (write.Former != nil || keepsFormerRows && isUpsert(write) || slices.ContainsFunc(write.Target.Columns, isLockerColumn))
+	// SQLite inserts each row before it computes the next, which a stable function must not notice.
+	needsSnapshot := write.Verb == ir.Insert && len(write.Rows.Values) != 1 && findReadingRoutine(p, write, builtin.Stable) != nil
+	return write.Verb == ir.Merge || readsFormerRow || needsSnapshot || write.Latter != nil || firesTriggers(p, write) || computesEachRow(p, write)
 }
 
 func isLockerColumn(column ir.Column) bool { return column.Number == ir.LockerNumber }
 
-// lowerRowWrite returns the rows of RETURNING.
-func lowerRowWrite(p *planner, write *ir.Write, w *RowWrite, options stagingOptions) buffer {
-	table, width := w.Table, 1+len(w.Table.Columns)
+// newRowWrite returns the action for the rows to which write applies verb, without the SQL of an INSERT.
+func newRowWrite(p *planner, write *ir.Write, verb ir.Verb, options stagingOptions) *RowWrite {
+	table, event := write.Target.Relation, triggerEvents[verb]
+	w := &RowWrite{Table: table, Event: event, Triggers: listTriggers(p, write, event), TriggeredKeys: listTriggeredKeys(p, write, event),
+		HasOutput: write.Returning != nil || options.keepsFormerRows}
 	storedRow := joinList(append([]string{"rowid"}, listStoredValues(table, table.GetSource())...))
-	w.HasOutput, w.HasSelfAction = write.Returning != nil || options.keepsFormerRows, hasSelfAction(p, write)
 	if w.HasOutput || mayUpdateTwice(write) || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) {
 		w.returning = " RETURNING " + storedRow
 	}
 	w.SelectSQL, w.DeleteSQL = "SELECT "+storedRow+" FROM "+table.GetSource()+" WHERE rowid = ?1", "DELETE FROM "+table.GetSource()+" WHERE rowid = ?1"
-	carried := collectOperands(nil, write.Returning, matchSources(ir.ListSources(write.From...)...))
-	if write.Verb == ir.Insert {
+	return w
+}
+
+func planRowWrite(p *planner, write *ir.Write, carried *projection, options stagingOptions) *RowWrite {
+	w := newRowWrite(p, write, write.Verb, options)
+	w.Columns, w.HasSelfAction = listAssignedNumbers(write.Assignments), hasSelfAction(p, write)
+	switch {
+	case write.Verb == ir.Insert:
 		planRowInsert(p, write, w)
-	} else {
+	case computesEachRow(p, write):
+		planComputedUpdate(p, write, w, carried)
+	default:
 		search := &stagedWrite{planner: p, write: write, foundInputs: carried}
 		search.addSearchStep()
 		w.RowStep = search.found.step
 	}
-	rows := buffer{step: p.addAction(w, options.isMain), columnCount: 2*width + len(carried.expressions)}
+	return w
+}
+
+// lowerRowWrite returns the rows of RETURNING.
+func lowerRowWrite(p *planner, write *ir.Write, options stagingOptions) buffer {
+	table, width := write.Target.Relation, 1+len(write.Target.Relation.Columns)
+	carried := collectOperands(nil, write.Returning, matchSources(ir.ListSources(write.From...)...))
+	var action any
+	if write.Verb == ir.Merge {
+		action = planMerge(p, write, carried, options)
+	} else {
+		action = planRowWrite(p, write, carried, options)
+	}
+	// A row may reference a later one.
+	p.plan.DefersForeignKeys = p.plan.DefersForeignKeys || (write.Verb == ir.Merge || write.Verb == ir.Insert && len(write.Rows.Values) != 1) &&
+		slices.ContainsFunc(p.statement.Database.ListReferencingKeys(table.OID), func(key catalog.TableConstraint) bool { return key.Table == table })
+	rows := buffer{step: addTriggeredAction(p, write, action, options), columnCount: 2*width + len(carried.expressions)}
 	change := tableChange{}
 	if options.keepsFormerRows {
 		change.written, change.former = &rows, &buffer{step: rows.step, first: width, columnCount: rows.columnCount}
 	}
-	if p.addChange(table, change); write.Verb != ir.Insert {
-		addCascades(p, table, write.Assignments)
-	}
-	if write.Returning == nil {
+	p.addChange(table, change)
+	if addWriteCascades(p, write); write.Returning == nil {
 		return rows
 	}
 	r := p.newRenderer()
 	from, columns := renderBuffer(r, rows, rows.columnCount)
 	current, former := columns[:width], columns[width:2*width]
-	if write.Verb == ir.Delete {
+	for source, row := range map[*ir.Source][]string{write.Former: former, write.Latter: current} {
+		if source != nil {
+			placeStoredRow(r, source, row, "NULL").marker = "(" + row[0] + " IS NOT NULL)"
+		}
+	}
+	switch write.Verb {
+	case ir.Delete:
 		current = former
+	case ir.Merge:
+		current = placeMergedRow(r, write, current, former)
 	}
-	if placeStoredRow(r, write.Target, current, former[0]); write.Former != nil {
-		placeStoredRow(r, write.Former, former, "NULL").marker = "(" + former[0] + " IS NOT NULL)"
-	}
+	placeStoredRow(r, write.Target, current, former[0])
 	carried.substituteColumns(r, columns[2*width:])
 	return addReturningQuery(r, write, from, options.isMain)
 }
@@ -133,29 +199,40 @@ func placeStoredRow(r *renderer, source *ir.Source, row []string, formerRowid st
 	return place
 }
 
-func planRowInsert(p *planner, write *ir.Write, w *RowWrite) {
+// formatInsert returns the statement that takes the values of w.Columns.
+func (w *RowWrite) formatInsert(conflictClauses string) string {
 	names, values := []string{"rowid"}, []string{"NULL"}
-	for position, index := range write.InsertedColumns {
-		w.Columns, names = append(w.Columns, index+1), append(names[:position], catalog.GetColumnStorageName(index+1))
-		values = append(values[:position], checkRowid(w.Table, index, nil, "?"+strconv.Itoa(position+1)))
+	for position, number := range w.Columns {
+		names = append(names[:position], catalog.GetColumnStorageName(number))
+		values = append(values[:position], checkRowid(w.Table, number-1, nil, "?"+strconv.Itoa(position+1)))
 	}
-	r := p.newRenderer()
-	w.RowStep = r.addStep(renderInsertedRows(r, write, nil), OutputBuffer, false)
-	w.InsertSQL = "INSERT INTO " + w.Table.GetSource() + " (" + joinList(names) + ") VALUES (" + joinList(values) + ")"
-	if conflict := write.OnConflict; conflict != nil {
-		if w.InsertSQL += formatConflictClauses(conflict, formatSkipAction(w.Table)); conflict.Excluded != nil {
-			w.FindConflict = planConflictSearch(p, write)
-		}
+	return "INSERT INTO " + w.Table.GetSource() + " (" + joinList(names) + ") VALUES (" + joinList(values) + ")" + conflictClauses + w.returning
+}
+
+func planRowInsert(p *planner, write *ir.Write, w *RowWrite) {
+	for _, index := range write.InsertedColumns {
+		w.Columns = append(w.Columns, index+1)
 	}
-	w.InsertSQL += w.returning
+	if computesEachRow(p, write) {
+		planComputedInsert(p, write, w)
+	} else {
+		r := p.newRenderer()
+		w.RowStep = r.addStep(renderInsertedRows(r, write, nil), OutputBuffer, false)
+	}
+	conflictClauses := ""
+	if write.OnConflict != nil {
+		conflictClauses = formatConflictClauses(write.OnConflict, formatSkipAction(w.Table))
+	}
+	if w.InsertSQL = w.formatInsert(conflictClauses); isUpsert(write) {
+		w.UpdatedColumns, w.FindConflict = listAssignedNumbers(write.OnConflict.Assignments), planConflictSearch(p, write)
+		w.UpdateTriggers, w.TriggeredKeys = listTriggers(p, write, catalog.EventUpdate), listTriggeredKeys(p, write, catalog.EventUpdate)
+	}
 }
 
 func planConflictSearch(p *planner, write *ir.Write) *Step {
-	r, conflict, target := p.newRenderer(), write.OnConflict, write.Target
-	proposed := make([]string, 1+len(target.Relation.Columns))
-	for index := range proposed {
-		proposed[index] = r.addBinding(nil, func(inputs *Inputs) (query.Value, error) { return inputs.Row[index], nil })
-	}
+	conflict, target := write.OnConflict, write.Target
+	r, proposed := newRowRenderer(p, 1+len(target.Relation.Columns))
+	refuseConflictSubqueries(p, write)
 	arbiter := conflict.Arbiters[0]
 	readsGeneratedColumn := func(expression ir.Expr) bool {
 		reference, isReference := expression.(*ir.ColumnRef)
@@ -177,13 +254,10 @@ func planConflictSearch(p *planner, write *ir.Write) *Step {
 	if arbiter.Predicate != nil {
 		terms = append(terms, renderFilterTerm(r, arbiter.Predicate))
 	}
-	condition := renderFilter(r, append(ir.SplitConjunction(conflict.Where), trueConstant))
+	condition := cmp.Or(renderConflictCondition(r, write), "1")
 	values := []string{alias + ".rowid", "(" + condition + " IS 1)"}
 	for _, value := range renderAssignedValues(r, target, conflict.Assignments) {
 		values = append(values, "CASE WHEN "+condition+" THEN "+value+" END")
 	}
-	// The last value makes the statement use all of its parameters.
-	step := r.newStep("SELECT "+joinList(append(values, "?"+strconv.Itoa(len(r.bindings))))+" FROM "+target.Relation.GetSource()+" AS "+alias+
-		" WHERE "+strings.Join(terms, " AND "), OutputNone, false)
-	return &step
+	return new(r.newRowStep(values, " FROM "+target.Relation.GetSource()+" AS "+alias+" WHERE "+strings.Join(terms, " AND ")))
 }

@@ -117,6 +117,9 @@ func (b *selectBuilder) isInput(expression ir.Expr) bool {
 
 // ownsAggregate reports whether aggregate belongs to this query, and not to a subquery of it.
 func (b *selectBuilder) ownsAggregate(aggregate *ir.Aggregate) bool {
+	if aggregate.OuterSource != nil {
+		return slices.Contains(b.sources, aggregate.OuterSource)
+	}
 	return slices.ContainsFunc(slices.Concat(b.pending, b.having), func(root ir.Expr) bool {
 		return ir.Contains(root, func(operand ir.Expr) bool { return operand == aggregate })
 	})

@@ -13,11 +13,11 @@ type RowCount struct{ Step int }
 // hasSelfAction reports whether the actions of foreign keys that write triggers can change its own table. SQLite runs
 // them after each row and PostgreSQL after the last, so the write must not count or return what SQLite shows it.
 func hasSelfAction(p *planner, write *ir.Write) bool {
-	if write.Verb == ir.Insert || write.Verb == ir.Update && write.Assignments == nil {
+	if write.Verb == ir.Insert {
 		return false
 	}
 	trial := planner{statement: p.statement}
-	addCascades(&trial, write.Target.Relation, write.Assignments)
+	addWriteCascades(&trial, write)
 	return trial.changes[write.Target.Relation.OID] != nil
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
-	"quorate/internal/sql/sqlstate"
 )
 
 // tableChange lets later steps read a table as it was before the statement.
@@ -103,9 +102,20 @@ func addCascades(p *planner, parent *catalog.Relation, assignments []ir.Assignme
 	}
 }
 
+func addWriteCascades(p *planner, write *ir.Write) {
+	if slices.Contains(listEvents(write), catalog.EventDelete) {
+		addCascades(p, write.Target.Relation, nil)
+	}
+	if assignments := listUpdates(write); assignments != nil {
+		addCascades(p, write.Target.Relation, assignments)
+	}
+}
+
 type stagingOptions struct {
 	// isMain says that the write is the statement itself, which delivers the result and counts the rows.
-	isMain          bool
+	isMain bool
+	// isPulled says that it is in WITH, and that another part of the statement reads its rows.
+	isPulled        bool
 	keepsFormerRows bool
 }
 
@@ -135,8 +145,8 @@ func matchSources(sources ...*ir.Source) func(ir.Expr) bool {
 
 // lowerStagedWrite returns the rows of RETURNING.
 func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffer {
-	if rowWrite := planRowWrite(p, write); rowWrite != nil {
-		return lowerRowWrite(p, write, rowWrite, options)
+	if needsRowWrite(p, write, options.keepsFormerRows) {
+		return lowerRowWrite(p, write, options)
 	}
 	w := &stagedWrite{planner: p, stagingOptions: options, write: write}
 	isDirect, localSources := hasDirectReturning(write), ir.ListSources(write.From...)
@@ -157,8 +167,7 @@ func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffe
 	if mayUpdateTwice(write) {
 		r := p.newRenderer()
 		table, columns := renderBuffer(r, w.written, 1)
-		failure := formatRaise(sqlstate.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
-		r.addStep("SELECT CASE WHEN count(*) > count(DISTINCT "+columns[0]+") THEN "+failure+" END FROM "+table, OutputNone, false)
+		r.addStep("SELECT CASE WHEN count(*) > count(DISTINCT "+columns[0]+") THEN "+secondUpdateFailure+" END FROM "+table, OutputNone, false)
 	}
 	w.recordChange()
 	if write.Returning == nil || isDirect && !options.isMain {
@@ -227,14 +236,7 @@ func (w *stagedWrite) recordChange() {
 	if w.keepsFormerRows {
 		change.former = w.found
 	}
-	switch {
-	case write.Verb == ir.Delete:
-		addCascades(w.planner, write.Target.Relation, nil)
-	case write.Verb == ir.Update && write.Assignments != nil:
-		addCascades(w.planner, write.Target.Relation, write.Assignments)
-	case write.OnConflict != nil && write.OnConflict.Excluded != nil:
-		change.unsupportedCause = "ON CONFLICT DO UPDATE has changed it"
-	}
+	addWriteCascades(w.planner, write)
 	w.addChange(write.Target.Relation, change)
 }
 

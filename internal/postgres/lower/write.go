@@ -11,10 +11,15 @@ import (
 	"quorate/internal/sql/sqlstate"
 )
 
+func (p *planner) startWrite() {
+	p.plan.DefersForeignKeys, p.plan.IsWrite, p.plan.ChangesTables = p.plan.ChangesTables, true, true
+}
+
 func lowerMainWrite(p *planner, write *ir.Write) {
-	p.plan.DefersForeignKeys, p.plan.IsWrite, p.plan.ChangesTables = len(p.changes) > 0, true, true
-	needsChange := slices.ContainsFunc(write.Returning, func(output ir.Expr) bool { return ir.Contains(output, ir.IsSubquery) }) && isReadLater(p, write)
-	if needsChange || planRowWrite(p, write) != nil || !hasDirectReturning(write) || mayUpdateTwice(write) || hasSelfAction(p, write) {
+	p.startWrite()
+	hasLaterWrites := len(p.pendingWrites) > 0
+	needsChange := (hasLaterWrites || slices.ContainsFunc(write.Returning, func(output ir.Expr) bool { return ir.Contains(output, ir.IsSubquery) })) && isReadLater(p, write)
+	if needsChange || hasLaterWrites || needsRowWrite(p, write, false) || !hasDirectReturning(write) || mayUpdateTwice(write) || hasSelfAction(p, write) {
 		lowerStagedWrite(p, write, stagingOptions{isMain: true, keepsFormerRows: needsChange})
 		return
 	}
@@ -26,15 +31,6 @@ func lowerMainWrite(p *planner, write *ir.Write) {
 	r.addStep(sql, output, true)
 }
 
-// lowerNestedWrite adds the steps of a write in WITH, and returns the rows of its RETURNING.
-func lowerNestedWrite(p *planner, write *ir.Write) *buffer {
-	p.plan.DefersForeignKeys, p.plan.IsWrite, p.plan.ChangesTables = len(p.changes) > 0, true, true
-	for _, table := range write.With {
-		p.sharedTables[table] = &sharedTable{}
-	}
-	return new(lowerStagedWrite(p, write, stagingOptions{keepsFormerRows: isReadLater(p, write)}))
-}
-
 // hasDirectReturning reports whether SQLite's RETURNING can compute that of write. It sees only the changed row.
 func hasDirectReturning(write *ir.Write) bool {
 	usage := ir.GetUsage(write.Returning...)
@@ -43,7 +39,7 @@ func hasDirectReturning(write *ir.Write) bool {
 
 // mayUpdateTwice reports whether two rows of an INSERT could update the same row, which SQLite does not refuse.
 func mayUpdateTwice(write *ir.Write) bool {
-	return write.OnConflict != nil && write.OnConflict.Excluded != nil && len(write.Rows.Values) != 1
+	return isUpsert(write) && len(write.Rows.Values) != 1
 }
 
 // placeTarget names the columns by the table itself, since SQLite's RETURNING knows no alias.
@@ -59,7 +55,7 @@ func renderWrite(r *renderer, write *ir.Write) string {
 	if write.Verb == ir.Insert {
 		return renderInsert(r, write)
 	}
-	if write.Verb == ir.Delete && write.From != nil {
+	if write.Verb == ir.Delete && (write.From != nil || findReadingRoutine(r.planner, write, builtin.Stable) != nil) {
 		alias, clauses := renderSearch(r, write)
 		return "DELETE FROM " + placeTarget(r, write.Target) + " WHERE rowid IN (SELECT " + alias + ".rowid" + clauses + ")"
 	}
@@ -77,6 +73,7 @@ func renderWrite(r *renderer, write *ir.Write) string {
 
 // renderReturning returns the clause with the given SQL, followed by that of outputs.
 func renderReturning(r *renderer, write *ir.Write, values []string, outputs []ir.Expr) string {
+	refuseSnapshotReaders(r.planner, write.Target.Relation, outputs)
 	r.placements[write.Target].isStored = false // SQLite does not apply the columns' collations here.
 	return " RETURNING " + joinList(append(values, renderList(r, outputs)...))
 }
@@ -159,93 +156,4 @@ func renderAssignedValues(r *renderer, target *ir.Source, assignments []ir.Assig
 
 func renderAssignments(r *renderer, target *ir.Source, assignments []ir.Assignment) string {
 	return formatAssignments(assignments, renderAssignedValues(r, target, assignments))
-}
-
-func renderInsert(r *renderer, write *ir.Write) string {
-	names := make([]string, len(write.InsertedColumns))
-	for position, index := range write.InsertedColumns {
-		names[position] = catalog.GetColumnStorageName(index + 1)
-	}
-	rows := renderInsertedRows(r, write, write.Target.Relation)
-	if len(names) == 0 {
-		names = []string{"rowid"}
-	}
-	sql := "INSERT INTO " + placeTarget(r, write.Target) + " (" + joinList(names) + ") " + rows
-	if write.OnConflict != nil {
-		sql += renderOnConflict(r, write)
-	}
-	return sql
-}
-
-// renderInsertedRows checks the rowid of checkedTable, unless that is nil.
-func renderInsertedRows(r *renderer, write *ir.Write, checkedTable *catalog.Relation) string {
-	rows := write.Rows
-	if len(rows.Values) != 1 {
-		if routine := findReadingRoutine(r.planner, write, builtin.Volatile); routine != nil {
-			refuseFeature(`an INSERT of several rows with the volatile function %s, which reads table "%s",`, routine.Name, write.Target.Relation.Name)
-		}
-	}
-	if len(write.InsertedColumns) == 0 && rows.Values != nil {
-		return "VALUES " + joinList(slices.Repeat([]string{"(NULL)"}, len(rows.Values)))
-	}
-	values, from := renderPackedValues(r, rows.Values)
-	if rows.Values != nil && from == "" {
-		return renderValuesList(rows.Values, func(position int, value ir.Expr) string {
-			return renderStoredValue(r, checkedTable, write.InsertedColumns[position], value)
-		})
-	}
-	if from == "" {
-		b := &selectBuilder{renderer: r, from: renderFrom(r, fromClause{items: rows.Select.From, keepsOrder: true})}
-		b.applySetFunctions(rows.Select.Targets)
-		from = b.from
-		values = renderList(r, rows.Select.Targets)
-	}
-	for position, index := range write.InsertedColumns {
-		values[position] = checkRowid(checkedTable, index, nil, values[position])
-	}
-	// Without WHERE, SQLite would read ON CONFLICT as the condition of a join.
-	return "SELECT " + formatTargets(values) + " FROM " + from + " WHERE 1"
-}
-
-func renderOnConflict(r *renderer, write *ir.Write) string {
-	conflict, action := write.OnConflict, formatSkipAction(write.Target.Relation)
-	if conflict.Excluded != nil {
-		if mayUpdateTwice(write) && readsTable(r.planner, write.Target.Relation, append(listAssignedValues(conflict.Assignments), conflict.Where)) {
-			refuseFeature("a subquery on the target table in ON CONFLICT DO UPDATE of several rows")
-		}
-		r.placements[conflict.Excluded] = &placement{columns: listColumns("excluded", 1, len(conflict.Excluded.Columns))}
-		action = " DO UPDATE SET " + renderAssignments(r, write.Target, conflict.Assignments) +
-			formatClause("WHERE", renderFilter(r, ir.SplitConjunction(conflict.Where)))
-	}
-	return formatConflictClauses(conflict, action)
-}
-
-// formatSkipAction returns DO NOTHING in a form that shows the existing row to the session, which waits for a
-// transaction that is removing it. The function returns false.
-func formatSkipAction(table *catalog.Relation) string {
-	column := "rowid"
-	for _, candidate := range table.ListColumns() { // The last one is the least likely to be a key, which needs more code.
-		if candidate.Generated == nil {
-			column = catalog.GetColumnStorageName(candidate.Number)
-		}
-	}
-	return " DO UPDATE SET " + column + " = " + column + " WHERE quorate_is_locked('" + table.GetSource() + "', rowid)"
-}
-
-func formatConflictClauses(conflict *ir.OnConflict, action string) (sql string) {
-	if conflict.Arbiters == nil {
-		return " ON CONFLICT" + action
-	}
-	var targets []string
-	schema := newSchemaRenderer()
-	for _, arbiter := range conflict.Arbiters {
-		target := " ON CONFLICT (" + joinList(renderList(schema, arbiter.Keys)) + ")"
-		if arbiter.Predicate != nil {
-			target += " WHERE " + renderFilterTerm(schema, arbiter.Predicate)
-		}
-		if !slices.Contains(targets, target) {
-			targets, sql = append(targets, target), sql+target+action
-		}
-	}
-	return sql
 }

@@ -2,6 +2,7 @@ package procedural
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,51 +20,16 @@ import (
 type rowWriter struct {
 	*Runner
 	*lower.RowWrite
+	*writeState
+}
+
+// writeState is what the rowWriters of one action share.
+type writeState struct {
 	inputs   *lower.Inputs
 	output   []byte
 	rowCount int64
-	// writtenRowids holds the rows that ON CONFLICT DO UPDATE may not update.
+	// writtenRowids holds the rows that ON CONFLICT DO UPDATE or MERGE may not change again.
 	writtenRowids map[int64]bool
-}
-
-func (w *rowWriter) writeRows() error {
-	w.writeDepth++
-	defer func() { w.writeDepth-- }()
-	if err := w.handleStatementTriggers(true); err != nil {
-		return err
-	}
-	originalRows, err := w.readOriginalRows()
-	if err != nil {
-		return err
-	}
-	for rest := w.inputs.Buffers[w.RowStep]; len(rest) > 0; {
-		var input []query.Value
-		input, rest = types.CutRow(nil, rest)
-		former, current, err := w.writeRow(input)
-		if err == nil && len(originalRows) > 0 {
-			var remaining []query.Value
-			former, originalRows = types.CutRow(nil, originalRows)
-			if remaining, err = w.queryRow(w.SelectSQL, nil, input[0]); remaining != nil { // A trigger has skipped it.
-				former = nil
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if former == nil && current == nil {
-			continue
-		}
-		if w.rowCount++; w.HasOutput {
-			var carried []query.Value
-			if w.Event != catalog.EventInsert {
-				carried = input[1+len(w.Columns):]
-			}
-			if w.output, err = appendRow(w.output, slices.Concat(w.fillRow(current), w.fillRow(former), carried)...); err != nil {
-				return err
-			}
-		}
-	}
-	return w.handleStatementTriggers(false)
 }
 
 // readOriginalRows returns the packed stored rows of a DELETE whose actions may delete or change them first.
@@ -86,36 +52,6 @@ func (w *rowWriter) fillRow(row []query.Value) []query.Value {
 	filled := make([]query.Value, 1+len(w.Table.Columns))
 	copy(filled, row)
 	return filled
-}
-
-// handleStatementTriggers fires the BEFORE triggers of the statement, or queues its AFTER triggers.
-func (w *rowWriter) handleStatementTriggers(isBefore bool) error {
-	var calls []firing
-	for _, trigger := range w.Triggers {
-		calls = append(calls, firing{trigger: trigger, table: w.Table, event: w.Event})
-	}
-	ownCount := len(calls)
-	for _, trigger := range w.UpdateTriggers {
-		calls = append(calls, firing{trigger: trigger, table: w.Table, event: catalog.EventUpdate})
-	}
-	if !isBefore {
-		calls = slices.Concat(calls[ownCount:], calls[:ownCount])
-	}
-	for _, call := range calls {
-		if call.trigger.IsRowLevel || call.trigger.IsBefore != isBefore {
-			continue
-		}
-		isMet, err := w.meetsCondition(call)
-		if isMet && isBefore {
-			_, err = w.fireTrigger(call)
-		} else if isMet {
-			err = w.queueFiring(call)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // fireBefore returns the row to write, which is the former one for a deletion, or nil if a trigger skips the write.
@@ -178,11 +114,23 @@ func (w *rowWriter) queryRow(sql string, written []query.Value, arguments ...que
 	})
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, w.explainNullKey(err)
 	case row == nil && changedRowCount > 0:
 		return written, nil
 	}
 	return row, nil
+}
+
+// explainNullKey adds the names of the table and the column to the error for a NULL in the rowid.
+func (w *rowWriter) explainNullKey(err error) error {
+	failure, isFailure := errors.AsType[*query.Error](err)
+	if !isFailure || failure.Code != sqlstate.NotNullViolation || failure.SchemaName != "" || w.Table.RowidColumn == 0 {
+		return err
+	}
+	explained := *failure
+	explained.SchemaName = w.Host.GetScope().FindSchemaByOID(w.Table.Schema).Name
+	explained.TableName, explained.ColumnName = w.Table.Name, w.Table.GetColumn(w.Table.RowidColumn).Name
+	return &explained
 }
 
 // writeRow returns the stored rows before and after the write. Both are nil if nothing has changed.
@@ -218,9 +166,6 @@ func (w *rowWriter) insertRow(values []query.Value) (former, current []query.Val
 		former, current, err = w.updateConflictingRow(proposed)
 	}
 	if w.FindConflict != nil && current != nil {
-		if w.writtenRowids == nil {
-			w.writtenRowids = map[int64]bool{}
-		}
 		w.writtenRowids[current[0].Integer()] = true
 	}
 	return former, current, err

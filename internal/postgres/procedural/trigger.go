@@ -30,12 +30,17 @@ type queuedFiring struct {
 	packed []byte
 	// actionDepth counts the actions of foreign keys that led to the write.
 	actionDepth int
+	// key is set for a statement trigger, and isSkipped if the entry only records that the statement has handled it.
+	key       statementFiring
+	isSkipped bool
 }
 
 // triggerState belongs to one statement of a client.
 type triggerState struct {
 	queue       []queuedFiring
 	queuedBytes int
+	// statementFirings holds indexes into queue.
+	statementFirings map[statementFiring]int
 	// writeDepth counts the writes and AFTER triggers in progress, which rely on the definitions of their tables.
 	writeDepth int
 	// writeCount counts the statements of routines that have changed tables.
@@ -52,7 +57,7 @@ type rowKey struct {
 func (r *Runner) queueFiring(call firing) error {
 	packed := types.AppendRow(types.AppendRow(nil, call.former), call.current)
 	call.former, call.current = nil, nil
-	if r.queue, r.queuedBytes = append(r.queue, queuedFiring{call, packed, len(r.deletions)}), r.queuedBytes+entryBytes+len(packed); r.queuedBytes > maxQueuedBytes {
+	if r.queue, r.queuedBytes = append(r.queue, queuedFiring{firing: call, packed: packed, actionDepth: len(r.deletions)}), r.queuedBytes+entryBytes+len(packed); r.queuedBytes > maxQueuedBytes {
 		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "the rows that wait for AFTER triggers exceed %d MiB", maxQueuedBytes>>20)
 	}
 	return nil
@@ -61,6 +66,7 @@ func (r *Runner) queueFiring(call firing) error {
 func (r *Runner) truncateQueue(length int) {
 	for _, queued := range r.queue[length:] {
 		r.queuedBytes -= entryBytes + len(queued.packed)
+		delete(r.statementFirings, queued.key)
 	}
 	r.queue = slices.Delete(r.queue, length, len(r.queue))
 }
@@ -75,6 +81,9 @@ func (r *Runner) fireQueuedTriggers(start int) error {
 	// PostgreSQL runs the actions of foreign keys after the write, so their triggers follow its own.
 	slices.SortStableFunc(r.queue[start:], func(left, right queuedFiring) int { return left.actionDepth - right.actionDepth })
 	for index := start; index < len(r.queue); index++ {
+		if r.queue[index].isSkipped {
+			continue
+		}
 		call := r.queue[index].firing
 		former, rest := types.CutRow(nil, r.queue[index].packed)
 		call.former = former

@@ -82,3 +82,19 @@ SELECT false AND count(*) > 0 FROM customers;
 SELECT string_agg(DISTINCT name, ',' ORDER BY name) FROM customers;
 SELECT id < 3 AND id > 1 FROM customers GROUP BY ROLLUP (id < 3 AND id > 1) HAVING id < 3 AND id > 1;
 SELECT region AS a, region AS b FROM customers GROUP BY a, b ORDER BY 1;
+
+-- An aggregate in a subquery that reads only an outer query belongs to that.
+CREATE TABLE loads (truck integer, weight integer);
+INSERT INTO loads VALUES (1, 10), (1, 2), (2, 2), (3, NULL);
+SELECT (SELECT max(l.weight)) FROM loads l;
+SELECT (SELECT count(l.weight) FROM loads) FROM loads l;
+SELECT truck, (SELECT sum(i.weight + max(l.weight)) FROM loads i WHERE i.truck = count(l.truck)) FROM loads l GROUP BY truck;
+SELECT truck FROM loads l GROUP BY truck HAVING EXISTS (SELECT FROM (SELECT * FROM loads WHERE weight < sum(l.weight)) s) ORDER BY (SELECT min(l.weight));
+SELECT truck, (SELECT count(*) FILTER (WHERE l.weight > 5)), rank() OVER (ORDER BY truck) FROM loads l GROUP BY ROLLUP (truck);
+SELECT truck, (SELECT max(l.weight)) FROM loads l;
+SELECT 1 FROM loads l WHERE (SELECT max(l.weight)) > 1;
+SELECT sum((SELECT max(l.weight))) FROM loads l;
+SELECT 1 FROM loads l, LATERAL (SELECT max(l.weight)) s;
+SELECT truck, loads.count FROM loads GROUP BY truck ORDER BY loads.count, truck;
+SELECT loads.to_json FROM loads;
+SELECT loads.upper FROM loads;

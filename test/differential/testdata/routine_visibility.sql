@@ -20,5 +20,24 @@ CREATE TRIGGER on_update BEFORE UPDATE ON counts FOR EACH ROW WHEN (new.amount =
 CREATE TRIGGER on_delete BEFORE DELETE ON counts FOR EACH ROW EXECUTE FUNCTION update_own_row();
 UPDATE counts SET amount = 0 WHERE id = 1;
 DELETE FROM counts WHERE id = 1;
--- refused
 INSERT INTO counts VALUES (10, sum_volatile(10)), (11, sum_volatile(11));
+
+-- Functions that read the table through a view or EXECUTE.
+CREATE TABLE invoices (id serial PRIMARY KEY, number integer, note text);
+CREATE VIEW last_numbers AS SELECT coalesce(max(number), 0) AS number FROM invoices;
+CREATE FUNCTION next_by_view() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT number + 1 FROM last_numbers); END $$;
+CREATE FUNCTION next_by_text() RETURNS integer LANGUAGE plpgsql AS $$ DECLARE n integer; BEGIN EXECUTE 'SELECT max(number) + 1 FROM invo' || 'ices' INTO n; RETURN n; END $$;
+CREATE FUNCTION last_by_view(integer) RETURNS integer STABLE LANGUAGE sql AS $$ SELECT number FROM last_numbers $$;
+ALTER TABLE invoices ALTER number SET DEFAULT next_by_view();
+INSERT INTO invoices (note) VALUES ('a'), ('b'), ('c') RETURNING *;
+INSERT INTO invoices (note) SELECT DISTINCT note FROM invoices ORDER BY 1 RETURNING *;
+INSERT INTO invoices (number, note) SELECT next_by_text() + g, (SELECT count(*) FROM invoices) FROM generate_series(1, 3) g ORDER BY g DESC RETURNING *;
+INSERT INTO invoices (number) SELECT last_by_view(g) + 1 FROM generate_series(1, 3) g;
+UPDATE invoices SET number = last_by_view(id) + 1 WHERE id < 4;
+UPDATE invoices SET number = next_by_text(), note = v.note FROM (VALUES ('x')) v (note) WHERE id > 9 RETURNING invoices.*, v.note;
+DELETE FROM invoices WHERE number = last_by_view(id);
+TABLE invoices;
+-- refused
+UPDATE invoices SET number = 99 RETURNING last_by_view(id);
+-- refused
+WITH changed AS (UPDATE invoices SET number = 99 RETURNING id) SELECT last_by_view(id) FROM changed;
