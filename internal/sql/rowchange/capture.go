@@ -14,6 +14,8 @@ const maxCapturedBytes = 64 << 20
 // removes nothing.
 type Capture struct {
 	Table string
+	// Columns, unless it is nil, makes Keys hold the former values of these columns too. See recordImage.
+	Columns []int
 	// Keys holds the values of each key in the encoding of query.AppendValue. A key can be repeated.
 	Keys     []byte
 	keyCount int
@@ -48,6 +50,10 @@ func (c *Capture) RecordChange(change *Change) {
 	if change.Table.Name != c.Table || c.IsIncomplete {
 		return
 	}
+	if c.Columns != nil {
+		c.recordImage(change)
+		return
+	}
 	if change.HasSide(Old) {
 		c.appendKey(change, Old)
 	}
@@ -67,4 +73,4 @@ func (c *Capture) appendKey(change *Change, side Side) {
 }
 
 // NewEmpty returns a Capture with the configuration of c and without keys.
-func (c *Capture) NewEmpty() *Capture { return &Capture{Table: c.Table} }
+func (c *Capture) NewEmpty() *Capture { return &Capture{Table: c.Table, Columns: c.Columns} }
