@@ -33,6 +33,11 @@ type Manager struct {
 	OnPhase func(api.Job)
 	// FirstSuspensionDuration and StatisticsInterval replace their defaults if they are positive. Only tests set them.
 	FirstSuspensionDuration, StatisticsInterval time.Duration
+	// CanResumeBuilds reports whether every later leader keeps the logs of index builds. It must be set before Start.
+	CanResumeBuilds func() bool
+	// StagedLease and MaxSortBytes replace their defaults if they are positive. Only tests set them.
+	StagedLease  time.Duration
+	MaxSortBytes int64
 
 	database                 *database.Database
 	writer                   *writer.Writer
