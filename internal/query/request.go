@@ -64,6 +64,8 @@ type Statement struct {
 	// Sequences holds the Effects.Sequences of the session's earlier requests, the most recent last, if SQL names
 	// currval or lastval. They are no part of the identity.
 	Sequences []SequenceValue
+	// LockAnswers holds the results of the calls of advisory lock functions. They are no part of the identity.
+	LockAnswers []LockAnswer
 	// TransactionTime, if not 0, is the result of now() in microseconds of Unix time. The statements of one
 	// transaction can run on different nodes. It is no part of the identity.
 	TransactionTime int64
