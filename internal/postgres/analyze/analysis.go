@@ -33,8 +33,15 @@ type analysis struct {
 	// parameters is nil in a text that cannot have any.
 	parameters *parameterList
 	// storedDepth counts the stored texts between the statement and this text.
-	storedDepth      int
-	expressionBudget *int
+	storedDepth int
+	*statementState
+}
+
+// statementState is what a statement shares with its stored texts.
+type statementState struct {
+	expressionBudget int
+	// usesCollations says that a column of one of its tables has a linguistic collation.
+	usesCollations bool
 }
 
 // failure is the value with which the analysis panics.
@@ -64,7 +71,7 @@ func requireValue[T any](value T, err error) T {
 
 func runAnalysis[T any](c Context, analyze func(*scope) T) (result T, err error) {
 	a := &analysis{Context: c, location: -1, slots: make([]ir.Literal, len(c.Literals)),
-		expressionBudget: new(baseExpressionBudget + expressionBudgetPerByte*len(c.SQL))}
+		statementState: &statementState{expressionBudget: baseExpressionBudget + expressionBudgetPerByte*len(c.SQL)}}
 	for index := range a.slots {
 		a.slots[index].Index = index
 	}
@@ -91,7 +98,7 @@ func (a *analysis) addPosition(err error) error {
 }
 
 func (a *analysis) countExpression() {
-	if *a.expressionBudget--; *a.expressionBudget < 0 {
+	if a.expressionBudget--; a.expressionBudget < 0 {
 		fail(sqlstate.StatementTooComplex, "statement is too complex: its views and nested conditions expand to too many expressions")
 	}
 }
@@ -102,7 +109,7 @@ func (a *analysis) newStoredScope(stored *catalog.Expression) *scope {
 		fail(sqlstate.InvalidObjectDefinition, "views are recursive or nested more than %d levels deep", maxViewDepth)
 	}
 	return &scope{analysis: &analysis{Context: Context{Scope: a.Scope.GetExpressionScope(stored), Types: a.Types},
-		location: -1, storedDepth: a.storedDepth + 1, expressionBudget: a.expressionBudget}}
+		location: -1, storedDepth: a.storedDepth + 1, statementState: a.statementState}}
 }
 
 // analyzeStored analyzes a stored expression over source, which is nil for a default.

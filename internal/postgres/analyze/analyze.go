@@ -44,6 +44,7 @@ func AnalyzeStatement(c Context, node *ast.Node) (*ir.Statement, error) {
 		}
 		statement.ParameterTypes = s.parameters.listTypes()
 		attachIndexes(s, statement)
+		refuseLinguisticUses(s, func(w ir.Walker) { w.WalkStatement(statement) })
 		return statement
 	})
 }
@@ -55,7 +56,9 @@ func AnalyzeTableExpression(c Context, table *catalog.Relation, node *ast.Node, 
 		if table != nil {
 			s.addSource(newTableSource(s, table))
 		}
-		return analyzeInClause(s, clause{name: clauseName, forbidsSubqueries: true, forbidsColumns: table == nil}, node)
+		expression := analyzeInClause(s, clause{name: clauseName, forbidsSubqueries: true, forbidsColumns: table == nil}, node)
+		refuseLinguisticUses(s, func(w ir.Walker) { w.WalkExpr(expression) })
+		return expression
 	})
 }
 

@@ -20,6 +20,9 @@ func addSystemColumn(item *namespaceItem, name string) {
 	source := item.source
 	switch name {
 	case "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax":
+		if relation := source.Relation; relation != nil && relation.Kind == catalog.KindTable && (source.Query != nil || name == "tableoid" && relation.Partitioning != nil) {
+			refuseFeature(`system column "%s" of a table with partitions or inheritance`, name)
+		}
 		if !source.IsTable() || slices.ContainsFunc(source.Columns, func(column ir.Column) bool { return column.Name == name }) {
 			return
 		}

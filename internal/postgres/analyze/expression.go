@@ -2,7 +2,6 @@ package analyze
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -245,24 +244,6 @@ func analyzeRow(s *scope, node *ast.RowExpr) *ir.Row {
 		fields[index] = namedExpr{"f" + strconv.Itoa(index+1), value}
 	}
 	return newRow(fields)
-}
-
-// checkCollation accepts the collations that are equivalent to C.
-func checkCollation(s *scope, names []*ast.Node) {
-	if schemaName, name := splitName(s, listStrings(names)); schemaName != "" && schemaName != "pg_catalog" ||
-		!slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
-		refuseFeature(`collation "%s"`, name)
-	}
-}
-
-func analyzeCollation(s *scope, node *ast.CollateClause) ir.Expr {
-	operand := analyzeExpr(s, node.Arg)
-	s.location = node.Location
-	if operandType := operand.GetType().Type; operandType.CollationOID == 0 && operandType != types.Unknown {
-		fail(sqlstate.DatatypeMismatch, "collations are not supported by type %s", operandType)
-	}
-	checkCollation(s, node.Collname)
-	return operand
 }
 
 var (

@@ -56,7 +56,7 @@ var unreadFields = map[reflect.Type]string{
 	reflect.TypeFor[tree.ParamRef]():              "",
 	reflect.TypeFor[tree.RangeFunction]():         "IsRowsfrom", // ROWS FROM (f()) is f().
 	reflect.TypeFor[tree.RangeSubselect]():        "",
-	reflect.TypeFor[tree.RangeVar]():              "Inh Relpersistence", // No table has children, so ONLY changes nothing.
+	reflect.TypeFor[tree.RangeVar]():              "Relpersistence",
 	reflect.TypeFor[tree.ResTarget]():             "",
 	reflect.TypeFor[tree.ReturningClause]():       "",
 	reflect.TypeFor[tree.ReturningOption]():       "",

@@ -98,7 +98,15 @@ func newTableSource(s *scope, relation *catalog.Relation) *ir.Source {
 			source.Columns[index] = ir.Column{Typed: ir.NewTyped(types.Int4), IsHidden: true}
 		} else {
 			source.Columns[index] = ir.Column{Typed: getColumnType(s, column), Name: column.Name, Table: relation.OID, Number: column.Number}
+			s.usesCollations = s.usesCollations || catalog.IsLinguisticCollation(column.Collation)
 		}
+	}
+	return source
+}
+
+func applyOnly(source *ir.Source, node *ast.RangeVar) *ir.Source {
+	if source.IsOnly = !node.Inh; source.IsOnly && source.Relation.Partitioning != nil {
+		refuseFeature("ONLY on a partitioned table")
 	}
 	return source
 }
@@ -110,7 +118,11 @@ func analyzeNamedSource(s *scope, node *ast.RangeVar) *ir.Source {
 		}
 	}
 	source := newTableSource(s, resolveRelation(s, node))
-	if stored := source.Relation.Query; stored != nil {
+	stored := source.Relation.Query
+	if applyOnly(source, node); stored == nil && !source.IsOnly {
+		stored = s.Scope.FindInheritanceQuery(source.Relation)
+	}
+	if stored != nil {
 		viewScope := s.newStoredScope(stored)
 		source.Query = analyzeQuery(viewScope, parseQuery(stored.SQL))
 	}

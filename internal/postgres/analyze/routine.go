@@ -137,7 +137,7 @@ func inlineBody(s *scope, routine *catalog.Routine, call *ir.Call, node *ast.Nod
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			if _, isFailure := cause.(failure); !isFailure || *s.expressionBudget < 0 {
+			if _, isFailure := cause.(failure); !isFailure || s.expressionBudget < 0 {
 				panic(cause)
 			}
 		}

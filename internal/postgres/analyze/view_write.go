@@ -19,6 +19,8 @@ type writtenView struct {
 	// columns and filters are expressions over table.
 	columns []namedExpr
 	filters []ir.Expr
+	// conditions holds the WHERE of each of relations, or nil.
+	conditions []ir.Expr
 }
 
 // resolveWrittenView fails unless view is automatically updatable.
@@ -30,9 +32,6 @@ func resolveWrittenView(s *scope, view *catalog.Relation) *writtenView {
 	}
 	inner := s.newStoredScope(view.Query).newChild()
 	written := &writtenView{name: view.Name, table: resolveTarget(inner, node.FromClause[0].GetRangeVar())}
-	if written.relations = []*catalog.Relation{view}; inner.view != nil {
-		written.relations = append(written.relations, inner.view.relations...)
-	}
 	addTarget(inner, written.table)
 	inner.selection = &ir.Select{}
 	analyzeWindowClause(inner, node.WindowClause)
@@ -41,10 +40,27 @@ func resolveWrittenView(s *scope, view *catalog.Relation) *writtenView {
 		failNotUpdatable(view)
 	}
 	for index, column := range view.Columns {
-		written.columns = append(written.columns, namedExpr{column.Name, resolveUnknown(inner, targets[index])})
+		if !column.IsDropped {
+			written.columns = append(written.columns, namedExpr{column.Name, resolveUnknown(inner, targets[index])})
+		}
 	}
-	written.filters = slices.Concat(inner.view.listFilters(), ir.SplitConjunction(analyzeCondition(inner, clause{name: "WHERE"}, node.WhereClause)))
+	condition := analyzeCondition(inner, clause{name: "WHERE"}, node.WhereClause)
+	written.filters = slices.Concat(inner.view.listFilters(), ir.SplitConjunction(condition))
+	if written.relations, written.conditions = []*catalog.Relation{view}, []ir.Expr{condition}; inner.view != nil {
+		written.relations, written.conditions = append(written.relations, inner.view.relations...), append(written.conditions, inner.view.conditions...)
+	}
 	return written
+}
+
+// listChecks returns the conditions that a new row must meet, from the innermost view on.
+func (v *writtenView) listChecks() (checks []ir.Check) {
+	isCascaded := false
+	for index, relation := range v.relations {
+		if isCascaded = isCascaded || relation.CheckOption == "CASCADED"; v.conditions[index] != nil && (isCascaded || relation.CheckOption != "") {
+			checks = slices.Insert(checks, 0, ir.Check{Relation: relation, Condition: v.conditions[index]})
+		}
+	}
+	return checks
 }
 
 func failNotUpdatable(view *catalog.Relation) {

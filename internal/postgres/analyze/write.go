@@ -34,8 +34,13 @@ func analyzeWrite(parent *scope, node *ast.Node) *ir.Write {
 	default:
 		refuseNode(node)
 	}
+	if table := write.Target; write.Verb != ir.Insert && !table.IsOnly && len(s.Scope.ListHeirs(table.Relation)) > 0 {
+		refuseFeature(`%s without ONLY on table "%s", from which others inherit,`, write.Verb, table.Relation.Name)
+	}
 	if s.view != nil {
-		write.Views = s.view.relations
+		if write.Views = s.view.relations; write.Verb != ir.Delete {
+			write.Checks = s.view.listChecks()
+		}
 	}
 	for index, value := range write.Returning {
 		write.Returning[index] = resolveUnknown(s, value)
@@ -61,7 +66,7 @@ func resolveTarget(s *scope, node *ast.RangeVar) *ir.Source {
 	case relation.Kind != catalog.KindTable:
 		refuseFeature(`changing the rows of "%s"`, relation.Name)
 	default:
-		return applyAlias(newTableSource(s, relation), node.Alias)
+		return applyOnly(applyAlias(newTableSource(s, relation), node.Alias), node)
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func isSelfDelimited(operand, parent ir.Expr) bool {
 		}
 		return e.Operator == nil || isInLogical
 	case *ir.Cast:
-		return e.Method == ir.CastFunction || isSelfDelimited(e.Operand, e)
+		return e.Collation == "" && (e.Method == ir.CastFunction || isSelfDelimited(e.Operand, e))
 	case *ir.Logical:
 		return isInLogical && (logicalParent.Operator == ir.Or || logicalParent.Operator == ir.And && e.Operator != ir.Or)
 	case *ir.Test, *ir.Distinct:
@@ -123,6 +123,14 @@ func isSelfDelimited(operand, parent ir.Expr) bool {
 }
 
 func (p *printer) printCast(cast *ir.Cast, showsImplicitCasts bool) {
+	if cast.Collation != "" {
+		p.printParenthesized(func() {
+			p.printOperand(cast.Operand, cast, showsImplicitCasts)
+			p.write(" COLLATE ")
+			p.writeName(cast.Collation)
+		})
+		return
+	}
 	if !cast.IsExplicit && !showsImplicitCasts {
 		p.printExpression(cast.Operand, false)
 		return

@@ -187,7 +187,7 @@ func (p *printer) printListElement(index int, printElement func()) {
 
 func (p *printer) printTarget(target ir.Expr, name string) {
 	p.printExpression(target, false)
-	for cast, isCast := target.(*ir.Cast); isCast && !cast.IsExplicit; cast, isCast = target.(*ir.Cast) { // A set operation has added it.
+	for cast, isCast := target.(*ir.Cast); isCast && !cast.IsExplicit && cast.Collation == ""; cast, isCast = target.(*ir.Cast) { // A set operation has added it.
 		target = cast.Operand
 	}
 	if row, isRow := target.(*ir.Row); isRow && row.Source != nil { // A bare name.* would be expanded.

@@ -121,6 +121,7 @@ func (p *printer) printSource(source *ir.Source) {
 	switch {
 	case source.Relation != nil:
 		p.addReference(names.relation.OID, 0)
+		p.writeIf(source.IsOnly, "ONLY ")
 		p.write(p.Scope.FormatRelation(names.relation))
 		implicitName = names.relation.Name
 	case source.CommonTable != nil:

@@ -141,6 +141,8 @@ type Cast struct {
 	Method     CastMethod
 	Function   *builtin.Function
 	IsExplicit bool
+	// Collation is set for a COLLATE clause, whose Method is CastRelabel. It orders by bytes.
+	Collation string
 }
 
 // LogicalOperator is the operator of a Logical.

@@ -38,6 +38,8 @@ type Source struct {
 	// HasOrdinality says that the last column numbers the rows of Functions.
 	HasOrdinality bool
 	IsLateral     bool
+	// IsOnly is the keyword ONLY. Without it, a table from which others inherit has a Query over all of them.
+	IsOnly bool
 	// Indexes holds the indexes of a table that can serve a search.
 	Indexes []IndexDefinition
 }

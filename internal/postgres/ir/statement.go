@@ -57,6 +57,8 @@ type Write struct {
 	Assignments []Assignment
 	Where       Expr
 	Actions     []MergeAction
+	// Checks holds what each new row must meet because of Views.
+	Checks []Check
 
 	// Former and Latter are the old and the new row, if Returning reads them and Target is not always that row.
 	Former, Latter *Source
@@ -65,6 +67,12 @@ type Write struct {
 	Returning  []Expr
 	// Columns describes Returning.
 	Columns []Column
+}
+
+// Check is the condition of a view WITH CHECK OPTION, or of a partition.
+type Check struct {
+	Relation  *catalog.Relation
+	Condition Expr
 }
 
 // MatchKind selects rows of the join of a MERGE.

@@ -182,6 +182,9 @@ func (w Walker) WalkWrite(write *Write) {
 		w.walkAssignments(conflict.Assignments)
 		w.WalkExpr(conflict.Where)
 	}
+	for _, check := range write.Checks {
+		w.WalkExpr(check.Condition)
+	}
 	visitAll(write.Returning, w.WalkExpr)
 	if w.VisitWrite != nil {
 		w.VisitWrite(write)

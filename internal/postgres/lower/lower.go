@@ -20,7 +20,7 @@ func LowerStatement(statement *ir.Statement) (*Plan, error) {
 			plan.Verb, plan.ReturnsRows = string(write.Verb), write.Returning != nil
 			addSharedTables(p, write.With)
 			lowerPulledTables(p, write, func(w ir.Walker) { w.WalkWrite(omitWith(write)) })
-			lowerMainWrite(p, write)
+			lowerMainWrite(p, addChecks(write))
 		} else {
 			body := *statement.Query
 			addSharedTables(p, body.With)

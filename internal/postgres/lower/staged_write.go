@@ -263,7 +263,7 @@ func (w *stagedWrite) addReturningStep() buffer {
 func addReturningQuery(r *renderer, write *ir.Write, from string, isMain bool) buffer {
 	output := OutputBuffer
 	if isMain {
-		output = OutputResult
+		output = r.getMainOutput()
 	}
 	return buffer{step: r.addStep("SELECT "+joinList(renderList(r, write.Returning))+" FROM "+from, output, false), columnCount: len(write.Returning)}
 }

@@ -58,7 +58,7 @@ func lowerUnreadWrites(p *planner) {
 }
 
 func lowerWithWrite(p *planner, table *ir.CommonTable, isPulled bool) {
-	write := table.Write
+	write := addChecks(table.Write)
 	addSharedTables(p, write.With)
 	lowerPulledTables(p, write, func(w ir.Walker) { w.WalkWrite(omitWith(write)) })
 	p.pendingWrites = slices.DeleteFunc(p.pendingWrites, func(other *ir.CommonTable) bool { return other == table })

@@ -26,7 +26,7 @@ func lowerMainWrite(p *planner, write *ir.Write) {
 	r := p.newRenderer()
 	sql, output := renderWrite(r, write), OutputNone
 	if write.Returning != nil {
-		sql, output = sql+renderReturning(r, write, nil, write.Returning), OutputResult
+		sql, output = sql+renderReturning(r, write, nil, write.Returning), p.getMainOutput()
 	}
 	r.addStep(sql, output, true)
 }

@@ -130,3 +130,5 @@ SELECT (1, 2) = (1, 2, 3);
 SELECT lower(DISTINCT name) FROM customers;
 VALUES (1), (1, 2);
 VALUES (DEFAULT);
+CREATE VIEW collated AS SELECT name COLLATE "C" AS name FROM (SELECT 'a'::text AS name) s;
+SELECT pg_get_viewdef('collated'), pg_get_viewdef('collated', true);
