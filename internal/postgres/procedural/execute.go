@@ -56,6 +56,8 @@ func runStatement(f *frame, node statement) (transfer, error) {
 		return transfer{kind: transferReturn}, runResult(f, s)
 	case *command:
 		return transfer{}, runCommandInto(f, s)
+	case *cursorCommand:
+		return transfer{}, runCursorCommand(f, s)
 	case *raise:
 		return transfer{}, runRaise(f, s)
 	case *diagnostics:
@@ -94,6 +96,10 @@ func declareVariable(f *frame, d *declaration, label string) error {
 		f.variables = append(f.variables, variable{name: d.name, label: label, aliasIndex: index + 1})
 		return nil
 	}
+	if d.cursor != nil {
+		f.variables = append(f.variables, variable{name: d.name, label: label, declared: ir.NewTyped(cursorType), cursor: &cursor{cursorDefinition: d.cursor}})
+		return nil
+	}
 	declared, err := f.resolveTypeName(d.typeName)
 	if err == nil && !declared.Type.IsSupported() {
 		err = declared.Type.NewUnsupportedError()
@@ -114,8 +120,13 @@ func declareVariable(f *frame, d *declaration, label string) error {
 
 func runAssignment(f *frame, s *assignment) error {
 	assigned, err := f.variables.resolveTarget(s.target)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case s.subscripts != nil:
+		return runElementAssignment(f, s, assigned)
+	case f.variables.getAssignedType(assigned).Type.Element != nil:
+		return runAppendingAssignment(f, s, assigned)
 	}
 	value, _, err := f.evaluate(s.value, f.variables.getAssignedType(assigned))
 	if err != nil {
@@ -211,6 +222,8 @@ func startLoop(f *frame, l *loop) (iterator, error) {
 	switch {
 	case l.first != nil:
 		return startIntegerLoop(f, l)
+	case l.opening != nil:
+		return startCursorLoop(f, l)
 	case l.targets == nil:
 		return func() (bool, error) { return f.testCondition(l.condition) }, nil
 	}
@@ -227,13 +240,17 @@ func startLoop(f *frame, l *loop) (iterator, error) {
 	} else if err == nil && set.rowCount == 0 {
 		err = f.assignRow(d, set.plan.Columns, nil)
 	}
+	return f.iterateRows(&set, d), err
+}
+
+func (f *frame) iterateRows(set *resultSet, d destination) iterator {
 	return func() (bool, error) {
 		row := set.takeRow()
 		if row == nil {
 			return false, nil
 		}
 		return true, f.assignRow(d, set.plan.Columns, row)
-	}, err
+	}
 }
 
 func startIntegerLoop(f *frame, l *loop) (iterator, error) {

@@ -120,7 +120,9 @@ func (f *frame) reserveMemory(byteCount int) error {
 	}
 	for index := range f.variables {
 		v := &f.variables[index]
-		byteCount += len(v.value.Bytes())
+		if byteCount += len(v.value.Bytes()); v.cursor != nil && v.cursor.set != nil {
+			byteCount += len(v.cursor.set.packed)
+		}
 		for _, value := range v.values {
 			byteCount += len(value.Bytes())
 		}

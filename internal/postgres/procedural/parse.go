@@ -89,6 +89,8 @@ type parser struct {
 	depth int
 	// enclosing holds the blocks and loops around the current statement.
 	enclosing []labeledScope
+	// cursorNames holds the cursors that were declared so far.
+	cursorNames []string
 }
 
 type labeledScope struct {
@@ -170,8 +172,10 @@ func (p *parser) parseDeclaration() (d declaration) {
 		p.expectToken(";")
 		return d
 	}
-	if p.matchesAt(0, "cursor", "scroll", "no", "refcursor") {
-		refuseSyntax("a cursor")
+	if d.cursor = p.parseCursorDefinition(); d.cursor != nil {
+		p.cursorNames = append(p.cursorNames, d.name)
+		p.expectToken(";")
+		return d
 	}
 	d.isConstant = p.acceptToken("constant")
 	if d.typeName = (&fragment{p.readTextUntil(";", ":=", "=", "default", "not", "collate")}); p.acceptToken("not") {

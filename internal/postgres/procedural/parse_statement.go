@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quorate/internal/postgres/scan"
+	"quorate/internal/postgres/types"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -36,19 +37,27 @@ func (p *parser) parseStatement() []statement {
 		return nil
 	case p.acceptToken("perform"):
 		return []statement{&command{text: newFragment("SELECT " + p.readTextUntil(";")), discardsRows: true}}
-	case p.matchesAt(0, "open", "fetch", "move", "close", "commit", "rollback", "call", "set", "reset"):
+	case p.matchesAt(0, "open", "fetch", "close"):
+		return []statement{parseCursorCommand(p)}
+	case p.matchesAt(0, "move", "commit", "rollback", "call", "set", "reset"):
 		refuseSyntax(strings.ToUpper(p.peekToken().Text))
 	}
 	return []statement{parseCommand(p, ";")}
 }
 
 func parseAssignment(p *parser) statement {
-	assigned := p.readTarget()
-	if p.matchesAt(0, "[") {
-		refuseSyntax("an assignment to an element")
+	s := &assignment{target: p.readTarget()}
+	for p.acceptToken("[") {
+		if !p.matchesAt(0, ":") {
+			s.subscripts = append(s.subscripts, p.readExpression("]", ":"))
+		}
+		if !p.acceptToken("]") || p.matchesAt(0, ".") {
+			refuseSyntax("an assignment to a slice, or to a field of an element")
+		}
 	}
 	p.expectToken(":=", "=")
-	return &assignment{assigned, p.readExpression(";")}
+	s.value = p.readExpression(";")
+	return s
 }
 
 func parseConditional(p *parser) statement {
@@ -92,6 +101,10 @@ func parseLoop(p *parser, label string) statement {
 	case p.acceptToken("for"):
 		l.targets = p.readTargets()
 		p.expectToken("in")
+		if names, _ := types.SplitIdentifiers(p.peekToken().Text, '.'); p.isAtName() && len(names) == 1 && slices.Contains(p.cursorNames, names[0]) && p.matchesAt(1, "(", "loop") {
+			l.opening = p.parseOpening()
+			break
+		}
 		l.isReversed = p.acceptToken("reverse")
 		start := p.index
 		p.readTextUntil("..", "loop")

@@ -41,6 +41,8 @@ type site struct {
 	actorKey string
 	// isOneRecord says that the only column is a whole result, although resultTypes are those of its fields.
 	isOneRecord bool
+	// isAppendedElement says that the only column is the element that the expression appends to conversion.appendsTo.
+	isAppendedElement bool
 }
 
 // conversion says to which types the result columns of a fragment are converted.
@@ -48,6 +50,8 @@ type conversion struct {
 	types []ir.Typed
 	// record, if its Type is set, has fields of those types. A single column may then be the record itself.
 	record ir.Typed
+	// appendsTo is the array that the result is assigned to, or nil.
+	appendsTo *place
 }
 
 func convertTo(target ir.Typed) conversion { return conversion{types: []ir.Typed{target}} }
@@ -142,6 +146,7 @@ func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *s
 	if err != nil {
 		return nil, err
 	}
+	s.isAppendedElement = c.appendsTo != nil && extractAppendedElement(analyzed, s, *c.appendsTo)
 	s.node, s.compute = nil, lower.CompileExpression(analyzed)
 	s.plan, err = lower.LowerStatement(analyzed)
 	return s, err
@@ -198,11 +203,15 @@ func (f *frame) runSite(s *site, sql string, stack variableStack) (set resultSet
 		return set, r.Host.RunDefinition(sql, s.node)
 	}
 	parameters, queueLength := make([]query.Value, len(s.parameters)), len(r.queue)
+	readsBuffer := false
 	for index, p := range s.parameters {
-		parameters[index] = stack.getValue(p)
+		parameters[index], readsBuffer = stack.getValue(p), readsBuffer || stack[p.index].buffer != nil
 	}
 	if s.compute != nil {
 		value, err := s.compute(&lower.Inputs{Context: r.getValues(), Environment: r.Host.GetEnvironment(), Parameters: parameters})
+		if readsBuffer && value.Kind() >= query.KindText {
+			value, _ = types.CutPacked(types.AppendPacked(nil, value))
+		}
 		if err == nil {
 			err = f.reserveMemory(len(value.Bytes()))
 		}
@@ -231,18 +240,27 @@ func (f *frame) evaluate(expression *fragment, target ir.Typed) (query.Value, ir
 	if target.Type != nil {
 		c = convertTo(target)
 	}
-	set, err := f.runCached(expression, expression.sql, f.variables, c)
+	set, err := f.evaluateConverted(expression, c)
 	switch {
 	case err != nil:
 		return query.Value{}, target, err
-	case set.plan == nil || len(set.plan.Columns) != 1:
-		return query.Value{}, target, query.NewSQLError(sqlstate.SyntaxError, "query did not return exactly one column")
-	case set.rowCount > 1:
-		return query.Value{}, target, query.NewSQLError(sqlstate.CardinalityViolation, "query returned more than one row")
 	case set.rowCount == 0:
 		return query.Value{}, set.plan.Columns[0].Typed, nil
 	}
 	return set.takeRow()[0], set.plan.Columns[0].Typed, nil
+}
+
+// evaluateConverted returns at most one row of one column.
+func (f *frame) evaluateConverted(expression *fragment, c conversion) (resultSet, error) {
+	set, err := f.runCached(expression, expression.sql, f.variables, c)
+	switch {
+	case err != nil:
+	case set.plan == nil || len(set.plan.Columns) != 1:
+		err = query.NewSQLError(sqlstate.SyntaxError, "query did not return exactly one column")
+	case set.rowCount > 1:
+		err = query.NewSQLError(sqlstate.CardinalityViolation, "query returned more than one row")
+	}
+	return set, err
 }
 
 // testCondition treats NULL as false, and a nil condition as true.

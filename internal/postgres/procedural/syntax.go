@@ -1,6 +1,6 @@
 package procedural
 
-// statement is a pointer to one of the structs of this file, other than fragment, target, declaration and handler.
+// statement is a pointer to one of the structs of this file, other than fragment, target, declaration and handler, or to a cursorCommand.
 type statement any
 
 // fragment is a query, a write or another command in a body. An expression is stored as a SELECT.
@@ -17,6 +17,7 @@ type declaration struct {
 	isConstant, isNotNull bool
 	// aliased is the $n or the variable after ALIAS FOR.
 	aliased string
+	cursor  *cursorDefinition
 }
 
 type handler struct {
@@ -33,8 +34,9 @@ type block struct {
 }
 
 type assignment struct {
-	target target
-	value  *fragment
+	target     target
+	subscripts []*fragment
+	value      *fragment
 }
 
 // conditional is IF or CASE.
@@ -49,7 +51,7 @@ type conditional struct {
 
 const caseVariableName = "case operand"
 
-// loop has at most one of condition, first, rows and array.
+// loop has at most one of condition, first, rows, opening and array.
 type loop struct {
 	label     string
 	condition *fragment
@@ -58,6 +60,7 @@ type loop struct {
 	first, last, step *fragment
 	isReversed        bool
 	rows              *command
+	opening           *cursorCommand
 	array             *fragment
 	body              []statement
 }

@@ -18,6 +18,9 @@ type variable struct {
 	label    string
 	declared ir.Typed
 	value    query.Value
+	// buffer, if set, holds the bytes of value.
+	buffer *types.ArrayBuffer
+	cursor *cursor
 	// fields is nil for a scalar, and for a variable of type record until it is assigned. values is nil for a null record.
 	fields                []ir.Column
 	values                []query.Value
@@ -59,7 +62,7 @@ func (v *variable) setValue(context *types.Context, value query.Value) error {
 	if v.isNotNull && isNull(value) {
 		return query.NewSQLError(sqlstate.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, v.name)
 	}
-	if v.values = nil; !v.isRecord() || isNull(value) {
+	if v.values, v.buffer = nil, nil; !v.isRecord() || isNull(value) {
 		v.value = value
 		return nil
 	}
@@ -106,6 +109,9 @@ func (stack variableStack) findPlace(names []string) (found place, nameCount int
 		return found, 0, nil
 	}
 	v := &stack[found.index]
+	if v.cursor != nil {
+		return found, 0, query.NewSQLError(sqlstate.FeatureNotSupported, `using the cursor "%s" as a value is not supported`, v.name)
+	}
 	if nameCount == len(names) || !v.isRecord() {
 		return found, nameCount, nil
 	}

@@ -1,0 +1,15 @@
+CREATE TABLE item (id int PRIMARY KEY, tags text[]);
+INSERT INTO item VALUES (1, '{a}'), (2, NULL), (3, '{}');
+CREATE FUNCTION build(n int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE a text[]; b text[]; e text; c int[] := '{}'; BEGIN FOR i IN 1..n LOOP a := a || ('v' || i); c[i] := i * i; IF i = 2 THEN b := a; e := a[2]; END IF; END LOOP; a[2] := 'zz'; a[1] := NULL; c := array_append(c, (SELECT max(id) FROM item)); RETURN concat_ws(' ', a, b, e, c); END $$;
+SELECT build(0), build(3), build(70);
+CREATE FUNCTION sort(a int[]) RETURNS int[] LANGUAGE plpgsql AS $$ DECLARE t int; BEGIN FOR i IN 1..cardinality(a) LOOP FOR j IN REVERSE i..2 LOOP EXIT WHEN a[j - 1] <= a[j]; t := a[j]; a[j] := a[j - 1]; a[j - 1] := CASE WHEN t IS NULL THEN 0 ELSE t END; END LOOP; END LOOP; RETURN a; END $$;
+SELECT sort(array_agg(n * 7919 % 1000 * n ORDER BY n)) FROM generate_series(1, 80) n;
+CREATE FUNCTION assign(a int[], i int) RETURNS int[] LANGUAGE plpgsql AS $$ BEGIN a[i] := '7'; a := array_append(a, NULL); RETURN a; END $$;
+SELECT assign(NULL, 5), assign('{}', -1), assign('{1}', 4), assign('{1}', -1), assign('[0:1]={1,2}', 2);
+SELECT assign('{1}', NULL);
+SELECT assign('{{1}}', 1);
+SELECT assign('{}', 2147483647);
+CREATE FUNCTION shapes() RETURNS text LANGUAGE plpgsql AS $$ DECLARE m numeric(4,1)[] := '{{1,2},{3,4}}'; r item; s varchar(2)[]; x int; a int[] := '{1}'; BEGIN m[2][1] := 1.25; SELECT * INTO r FROM item WHERE id = 1; r.tags[3] := 'c'; r.tags := r.tags || 'd'::text; s := s || 'ab'::varchar; a := a || 2; FOREACH x IN ARRAY a LOOP a[2] := 9; a := a || x; END LOOP; BEGIN a[1] := 5; a[2] := 1 / 0; EXCEPTION WHEN division_by_zero THEN a := a || 0; END; a := array_append(a, 1) WHERE true; a := a || a; RETURN concat_ws(' ', m, r, s, a); END $$;
+SELECT shapes();
+DO $$ DECLARE x int; BEGIN x[1] := 1; END $$;
+DO $$ DECLARE s varchar(2)[]; BEGIN s := s || 'abc'::varchar; END $$;
