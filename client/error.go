@@ -31,6 +31,8 @@ type Error struct {
 	SQLiteCode int
 	// Reason is empty, or one of the Reason constants of package api.
 	Reason string
+	// RowNumber counts from 1 the row at which Client.Import has failed. It is 0 for any other failure.
+	RowNumber int64
 	// IdempotencyKey and RetrySinceIndex identify a write whose outcome is unknown. Sending the
 	// same request with both values resolves the outcome without running it twice.
 	IdempotencyKey  string
@@ -81,6 +83,7 @@ type errorDocument struct {
 	Message string     `json:"message"`
 	Class   ErrorClass `json:"class"`
 	Reason  string     `json:"reason"`
+	Row     int64      `json:"row"`
 	SQLite  struct {
 		ExtendedCode int `json:"extended_code"`
 	} `json:"sqlite"`
@@ -90,5 +93,5 @@ func (d *errorDocument) convertToError() *Error {
 	if d.Class == "" {
 		return newError(ClassOutcomeUnknown, "error without a class: %s", d.Message)
 	}
-	return &Error{Class: d.Class, Message: d.Message, SQLiteCode: d.SQLite.ExtendedCode, Reason: d.Reason}
+	return &Error{Class: d.Class, Message: d.Message, SQLiteCode: d.SQLite.ExtendedCode, Reason: d.Reason, RowNumber: d.Row}
 }

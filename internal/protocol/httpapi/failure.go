@@ -15,6 +15,7 @@ type failure struct {
 	failureKind
 	message    string
 	sqliteCode int
+	rowNumber  int   // The row of an import that has failed, or 0.
 	cause      error // The error that convertError has classified, or nil.
 }
 
@@ -84,6 +85,7 @@ func (f *failure) appendFields(buffer []byte, parameters *urlParameters) []byte 
 		buffer = appendText(buffer, "reason", cause.Reason.String())
 		buffer = appendText(appendText(buffer, "sqlstate", string(cause.Code)), "hint", cause.Hint)
 	}
+	buffer = appendCount(buffer, "row", int64(f.rowNumber))
 	if f.sqliteCode != 0 {
 		buffer = append(appendKey(buffer, "sqlite"), '{')
 		buffer = appendCount(buffer, "code", int64(f.sqliteCode&0xff))

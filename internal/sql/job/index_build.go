@@ -13,7 +13,6 @@ import (
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/session"
-	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
 )
@@ -236,19 +235,6 @@ func (b *indexBuild) trackProgress() error {
 	}
 	b.job.reportProgress(phaseBuilding, 0, 0)
 	b.workspace.onBasePage, b.workspace.onNewPage = func(uint32) { addProgress(1) }, func() { addProgress(tablePagesPerIndexPage) }
-	return err
-}
-
-// entryError is the failure to add an index entry for a row, such as a duplicate key or malformed JSON.
-type entryError struct{ failure *query.Error }
-
-func (e entryError) Error() string { return e.failure.Message }
-
-func markEntryError(err error) error {
-	const primaryCodeMask = 0xff
-	if failure, found := errors.AsType[*query.Error](err); found && failure.Class == query.ClassSQL && failure.SQLiteCode&primaryCodeMask != sqlite.CodeCorrupt {
-		return entryError{failure}
-	}
 	return err
 }
 

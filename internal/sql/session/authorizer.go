@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/staged"
 )
 
 // Traits is a set of facts about a statement, collected when it is compiled.
@@ -51,6 +52,8 @@ type findings struct {
 	readsRootPages      bool
 	// usesReservedName marks the use of a table or function of PostgreSQL databases.
 	usesReservedName bool
+	// usesStagedTable marks the use of a hidden object of a load or an index build.
+	usesStagedTable bool
 	// readsPageCounts marks the PRAGMAs page_count and freelist_count.
 	readsPageCounts bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
@@ -95,6 +98,13 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 		return sqlite.Allow
 	}
 	a.findings.recordReservedName(action, first, second)
+	const actionReindex = 27
+	if action == actionReindex && staged.IsHiddenName(first) { // REINDEX would empty the b-tree of a running build.
+		return sqlite.Ignore
+	}
+	if staged.IsHiddenName(first) && action != sqlite.ActionPragma && action != sqlite.ActionSavepoint {
+		a.findings.usesStagedTable = true
+	}
 	switch action {
 	case sqlite.ActionSelect, sqlite.ActionRecursive, sqlite.ActionFunction:
 	case sqlite.ActionRead:

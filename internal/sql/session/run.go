@@ -31,8 +31,14 @@ func (s *Session) Run(source *query.Statement, environment *Environment, results
 	runStatements := run.runStatements
 	if source.IsPostgres() {
 		runStatements = run.runPostgres
+	} else if source.Load.Action != query.LoadNone {
+		runStatements = run.runLoad
 	}
 	err := s.explainError(runStatements())
+	if source.Load.Action == query.LoadInsert && s.transaction.traits&TraitChangesSchema != 0 { // It may have exchanged root pages.
+		s.lastRunTraits |= TraitChangesSchema
+		s.forgetSchema()
+	}
 	if savepointError := run.endSavepoint(err != nil); savepointError != nil {
 		s.MarkBroken(savepointError) // The changes of the statement must not commit.
 		err = savepointError
@@ -192,6 +198,8 @@ func (r *scriptRun) checkPermitted(statement *preparedStatement) error {
 	switch {
 	case !r.isLowered && r.usesReservedName(statement):
 		return errReservedObject
+	case statement.usesStagedTable:
+		return errStagedTable
 	case r.binder.source.DeniesSchemaChange && traits&traitsBeyondRows != 0:
 		return ErrSchemaChangeDenied
 	case r.isInsideBegin && statement.isLast:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"quorate/api"
 	"quorate/internal/harness/require"
@@ -25,6 +26,10 @@ type Options struct {
 	Transactions transaction.Options
 	ReaderCount  int
 	OnJobPhase   func(api.Job)
+	StagedLease  time.Duration
+	MaxSortBytes int64
+	// ResumesBuilds lets an index build outlive its epoch, as from cluster version 6 on.
+	ResumesBuilds bool
 }
 
 // Leader is a database whose batches commit at once.
@@ -54,7 +59,8 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	require.NoError(t, errors.Join(err, l.Database.RefreshCatalog()))
 	l.Pool = reader.NewPool(l.Database, cmp.Or(options.ReaderCount, 256))
 	l.Jobs = job.NewManager(l.Database, l.Writer)
-	l.Jobs.OnPhase = options.OnJobPhase
+	l.Jobs.OnPhase, l.Jobs.CanResumeBuilds = options.OnJobPhase, func() bool { return options.ResumesBuilds }
+	l.Jobs.StagedLease, l.Jobs.MaxSortBytes = options.StagedLease, options.MaxSortBytes
 	l.Manager = transaction.NewManager(l.Database, l.Writer, l.Jobs, options.Transactions)
 	l.StartWriter()
 	l.Close = sync.OnceFunc(func() {

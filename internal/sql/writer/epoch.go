@@ -23,6 +23,8 @@ type Epoch struct {
 	Staging *Staging
 	// BeforeSeal may be set by the epoch observer. It runs as the last step of each batch, and its error ends the executor.
 	BeforeSeal func(*Head) error
+	// JobState is the result of the function of SetJobStarter, or nil.
+	JobState SealObserver
 
 	writer *Writer
 	end    context.CancelCauseFunc
@@ -47,8 +49,20 @@ func (e *executor) startEpoch() *Epoch {
 	if e.observeEpoch != nil {
 		e.observeEpoch(e.epoch)
 	}
+	if e.startJobs != nil {
+		e.epoch.JobState = e.startJobs(&Head{e}, e.epoch)
+	}
 	return e.epoch
 }
+
+// SealObserver stores, in each batch, what jobs need to know about its writes.
+type SealObserver interface {
+	// BeforeSeal follows Epoch.BeforeSeal. Its error ends the executor.
+	BeforeSeal(*Head) error
+}
+
+// SetJobStarter must precede Start. start precedes the first write of each Epoch. It may read and add captures.
+func (w *Writer) SetJobStarter(start func(*Head, *Epoch) SealObserver) { w.startJobs = start }
 
 // SetEpochObserver must precede Start. observe receives each Epoch before its first write, and must not wait for a step.
 func (w *Writer) SetEpochObserver(observe func(*Epoch)) { w.observeEpoch = observe }
@@ -83,10 +97,4 @@ func (e *Epoch) RunStep(run func(*Head) error) (report StepReport, runError, com
 	}
 	report.Index = result.Index
 	return report, runError, nil
-}
-
-// SealObserver stores, in each batch, what jobs need to know about its writes.
-type SealObserver interface {
-	// BeforeSeal follows Epoch.BeforeSeal. Its error ends the executor.
-	BeforeSeal(*Head) error
 }

@@ -198,6 +198,11 @@ func (e *executor) sealBatch() error {
 			return err
 		}
 	}
+	if e.epoch.JobState != nil {
+		if err := e.epoch.JobState.BeforeSeal(&Head{e}); err != nil {
+			return err
+		}
+	}
 	if e.isSessionOversized() {
 		e.closeSession()
 	}
