@@ -73,8 +73,8 @@ func (l *Layout) listInputs(sql string, selectsAll bool) (columns []int) {
 	return columns
 }
 
-// hashComputedKey is UniqueKey.HashValues for the row on one side of change.
-func (r *Recorder) hashComputedKey(key *UniqueKey, change *Change, layout *Layout, side Side) (hash uint64, hasValue bool, err error) {
+// hashComputedValues is UniqueKey.hashValues for the columns of a row.
+func (r *Recorder) hashComputedValues(key *UniqueKey, getColumn func(column int) query.Value) (hash uint64, hasValue bool, err error) {
 	statement := key.computation.statement
 	if statement == nil {
 		return key.seed, true, nil
@@ -82,7 +82,7 @@ func (r *Recorder) hashComputedKey(key *UniqueKey, change *Change, layout *Layou
 	err = r.conn.RunNested(func() (err error) {
 		defer statement.Reset()
 		for index := 0; index < len(key.Columns) && err == nil; index++ {
-			value := change.getColumn(layout, side, key.Columns[index])
+			value := getColumn(key.Columns[index])
 			err = statement.Bind(index, &value)
 		}
 		var row []query.Value

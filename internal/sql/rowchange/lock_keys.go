@@ -170,7 +170,7 @@ func (r *Recorder) VisitUniqueValues(change *Change, side Side, selectsChanged b
 		var hash uint64
 		var hasValue bool
 		if key.IsComputed() {
-			hash, hasValue, err = r.hashComputedKey(key, change, layout, side)
+			hash, hasValue, err = r.hashComputedValues(key, func(column int) query.Value { return change.getColumn(layout, side, column) })
 		} else {
 			hash, hasValue = key.hashValues(func(position int) query.Value { return change.getColumn(layout, side, key.Columns[position]) })
 		}
@@ -183,8 +183,12 @@ func (r *Recorder) VisitUniqueValues(change *Change, side Side, selectsChanged b
 
 // VisitParentValues passes to visit the lock of each value of a unique key to which change makes the row refer.
 func (r *Recorder) VisitParentValues(change *Change, visit func(rowlock.Key)) error {
+	return r.visitParentValues(change, New, visit)
+}
+
+func (r *Recorder) visitParentValues(change *Change, side Side, visit func(rowlock.Key)) error {
 	layout, err := r.GetLayout(change.Table)
-	if err != nil || !change.HasSide(New) {
+	if err != nil || !change.HasSide(side) {
 		return err
 	}
 	for _, key := range layout.foreignKeys {
@@ -192,7 +196,7 @@ func (r *Recorder) VisitParentValues(change *Change, visit func(rowlock.Key)) er
 			continue
 		}
 		hash, hasValue := key.parentKey.hashValues(func(position int) query.Value {
-			return key.parent.Columns[key.parentKey.Columns[position]].affinity.convertValue(change.getColumn(layout, New, key.columns[position]))
+			return key.parent.Columns[key.parentKey.Columns[position]].affinity.convertValue(change.getColumn(layout, side, key.columns[position]))
 		})
 		if hasValue {
 			visit(rowlock.Key(hash))
