@@ -42,6 +42,7 @@ func (s *Server) buildRoutes() map[string][]route {
 		{http.MethodGet, "/db/query", api.RoleRead, s.newDataHandler(endpointQuery)},
 		{http.MethodPost, "/db/execute", api.RoleDML, s.newDataHandler(endpointExecute)},
 		{http.MethodPost, "/db/request", api.RoleRead, s.newDataHandler(endpointRequest)},
+		{http.MethodPost, "/db/import", api.RoleDML, s.serveImport},
 		{http.MethodGet, "/db/backup", api.RoleBackup, s.serveBackup},
 		{http.MethodPost, "/db/load", api.RoleAdmin, s.serveLoad},
 		{http.MethodPost, "/boot", api.RoleAdmin, s.serveLoad},
