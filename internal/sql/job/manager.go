@@ -65,6 +65,7 @@ func NewManager(source *database.Database, target *writer.Writer) *Manager {
 	target.SetPendingRequestSource(listBatchedRequests)
 	m := &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
 	target.SetMoveTracker(moveTracker{m})
+	target.SetJobStarter(m.loadStagedSets)
 	return m
 }
 
@@ -81,6 +82,7 @@ func (m *Manager) Start() (<-chan *writer.Batch, error) {
 func (m *Manager) startEpoch(started *writer.Epoch) {
 	e := &epoch{Epoch: started}
 	m.resumeErasure(e)
+	defer m.resumeStagedSets(e)
 	m.resumeBatchedJobs(e)
 	if roots, _ := e.JobRecords.GetDetachedTrees(); len(roots) > 0 || hasOrphans(e.JobRecords) {
 		e.isReclaiming = true
@@ -102,6 +104,9 @@ func (m *Manager) getEpoch() (*epoch, error) {
 
 // Execute is writer.Writer.Execute, but runs command as a job instead of returning writer.ErrNeedsJob.
 func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {
+	if step := command.Request.GetLoadStep(); step != nil {
+		return m.executeLoadStep(ctx, &command.Request, step)
+	}
 	key := command.Request.IdempotencyKey
 	hasEarlierAttempt := m.hasAtomicJob(key)
 	result, err := m.executeAttempt(ctx, command)
