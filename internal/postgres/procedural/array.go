@@ -1,6 +1,8 @@
 package procedural
 
 import (
+	"cmp"
+
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/types"
@@ -30,17 +32,19 @@ func extractAppendedElement(statement *ir.Statement, s *site, target place) bool
 }
 
 // changeArray sets the element with the given subscripts of the array at p, or appends one if subscripts is nil.
-func (f *frame) changeArray(p place, element query.Value, subscripts []query.Value) (err error) {
+func (f *frame) changeArray(p place, element query.Value, subscripts []query.Value) error {
 	v, arrayType := &f.variables[p.index], f.variables.getAssignedType(p).Type
-	if p.field < 0 && v.buffer == nil {
+	isNew := p.field < 0 && v.buffer == nil
+	if isNew {
 		v.buffer = types.NewArrayBuffer(arrayType.Element, v.value)
 	}
 	if buffer := v.buffer; buffer != nil &&
 		(subscripts == nil && buffer.Append(element) || len(subscripts) == 1 && !isNull(subscripts[0]) && buffer.SetElement(subscripts[0].Integer(), element)) {
-		if v.value, err = buffer.GetValue(); err != nil {
-			return err
-		}
-		return f.reserveMemory(len(v.value.Bytes()))
+		v.value = query.Value{}
+		return cmp.Or(types.CheckSize(buffer.CountBytes()), f.reserveMemory(buffer.CountBytes()))
+	}
+	if isNew {
+		v.buffer = nil
 	}
 	function := builtin.SetElement
 	if subscripts == nil {

@@ -123,6 +123,9 @@ func (f *frame) reserveMemory(byteCount int) error {
 		if byteCount += len(v.value.Bytes()); v.cursor != nil && v.cursor.set != nil {
 			byteCount += len(v.cursor.set.packed)
 		}
+		if v.buffer != nil {
+			byteCount += v.buffer.CountBytes()
+		}
 		for _, value := range v.values {
 			byteCount += len(value.Bytes())
 		}

@@ -18,7 +18,7 @@ type variable struct {
 	label    string
 	declared ir.Typed
 	value    query.Value
-	// buffer, if set, holds the bytes of value.
+	// buffer, if set, replaces value.
 	buffer *types.ArrayBuffer
 	cursor *cursor
 	// fields is nil for a scalar, and for a variable of type record until it is assigned. values is nil for a null record.
@@ -53,6 +53,9 @@ func packRecord(fields []ir.Column, values []query.Value) query.Value {
 func (v *variable) getValue() query.Value {
 	if v.isRecord() {
 		return packRecord(v.fields, v.values)
+	}
+	if v.buffer != nil {
+		return v.buffer.GetValue()
 	}
 	return v.value
 }

@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -16,6 +17,9 @@ type ArrayBuffer struct {
 	elementsStart int
 	collation     Collation
 	dimension     Dimension
+	// pending holds the packed replacements of another size by their positions. GetValue applies them.
+	pending      map[int][]byte
+	pendingBytes int
 }
 
 // maxArrayHeaderBytes is the size of the collation, the count of dimensions, and one dimension.
@@ -27,7 +31,7 @@ func NewArrayBuffer(elementType *Type, value Value) *ArrayBuffer {
 	if array.dimensionCount > 1 {
 		return nil
 	}
-	b := &ArrayBuffer{collation: elementType.Collation, dimension: array.dimensions[0]}
+	b := &ArrayBuffer{collation: elementType.Collation, dimension: array.dimensions[0], pending: map[int][]byte{}}
 	b.allocate(array.index, array.Elements)
 	return b
 }
@@ -71,31 +75,69 @@ func (b *ArrayBuffer) SetElement(subscript int64, element Value) bool {
 		b.content, b.dimension.Length = AppendPacked(b.content, element), b.dimension.Length+1
 		return true
 	}
-	rest, start := b.content[b.elementsStart:], 0
+	packed := AppendPacked(nil, element)
+	if start, end := b.locateElement(position); len(packed) == end-start {
+		copy(b.content[start:], packed)
+		delete(b.pending, position)
+	} else {
+		b.pending[position], b.pendingBytes = packed, b.pendingBytes+len(packed)
+	}
+	return true
+}
+
+func (b *ArrayBuffer) locateElement(position int) (start, end int) {
+	rest := b.content[b.elementsStart:]
 	if entry := position / indexStride; entry > 0 {
-		rest = rest[binary.LittleEndian.Uint32(index[4*entry-4:]):]
+		rest = rest[binary.LittleEndian.Uint32(b.getIndex()[4*entry-4:]):]
 	}
 	for range position%indexStride + 1 {
 		start = len(b.content) - len(rest)
 		_, rest = CutPacked(rest)
 	}
-	packed, end := AppendPacked(nil, element), len(b.content)-len(rest)
-	if growth := len(packed) - (end - start); growth != 0 {
-		for offset := range slices.Chunk(index[4*(position/indexStride):], 4) {
-			binary.LittleEndian.PutUint32(offset, binary.LittleEndian.Uint32(offset)+uint32(growth))
+	return start, len(b.content) - len(rest)
+}
+
+// applyPending moves the later elements for each of a few replacements, and otherwise encodes the array again.
+func (b *ArrayBuffer) applyPending() {
+	const maxMovedCount = 16
+	if len(b.pending) > maxMovedCount {
+		array := Array{dimensionCount: 1, dimensions: [MaxDimensionCount]Dimension{b.dimension}}
+		copiedEnd := b.elementsStart
+		for _, position := range slices.Sorted(maps.Keys(b.pending)) {
+			start, end := b.locateElement(position)
+			array.Elements, copiedEnd = append(append(array.Elements, b.content[copiedEnd:start]...), b.pending[position]...), end
 		}
-		b.content = slices.Replace(b.content, start, end, packed...)
+		array.Elements = append(array.Elements, b.content[copiedEnd:]...)
+		array = decodeArray(array.AppendEncoded(nil))
+		b.allocate(array.index, array.Elements)
 	} else {
-		copy(b.content[start:], packed)
+		for position, packed := range b.pending {
+			start, end := b.locateElement(position)
+			for offset := range slices.Chunk(b.getIndex()[4*(position/indexStride):], 4) {
+				binary.LittleEndian.PutUint32(offset, binary.LittleEndian.Uint32(offset)+uint32(len(packed)-(end-start)))
+			}
+			b.content = slices.Replace(b.content, start, end, packed...)
+		}
 	}
-	return true
+	b.pending, b.pendingBytes = map[int][]byte{}, 0
+}
+
+// CountBytes returns at least the size of the array.
+func (b *ArrayBuffer) CountBytes() int {
+	if b.pendingBytes > len(b.content) {
+		b.applyPending()
+	}
+	return len(b.content) - b.elementsStart + len(b.getIndex()) + maxArrayHeaderBytes + b.pendingBytes
 }
 
 // GetValue must follow a successful change. The result aliases b.
-func (b *ArrayBuffer) GetValue() (Value, error) {
+func (b *ArrayBuffer) GetValue() Value {
+	if len(b.pending) > 0 {
+		b.applyPending()
+	}
 	header := append(make([]byte, 0, maxArrayHeaderBytes), byte(b.collation), 1)
 	header = binary.AppendVarint(binary.AppendVarint(header, int64(b.dimension.Length)), int64(b.dimension.Lower))
 	encoded := b.content[b.elementsStart-len(b.getIndex())-len(header):]
 	copy(encoded, header)
-	return query.NewTextBytes(slices.Clip(encoded)), CheckSize(len(encoded))
+	return query.NewTextBytes(slices.Clip(encoded))
 }
