@@ -38,12 +38,27 @@ func compileEvaluation(expression ir.Expr) binding {
 	case *ir.Keyword:
 		return compileEvaluation(node.Value)
 	case *ir.Cast:
-		if operand := compileEvaluation(node.Operand); operand != nil && node.Method != ir.CastText && node.Method != ir.CastElements && node.Method != ir.CastDomain {
+		switch operand := compileEvaluation(node.Operand); {
+		case operand == nil || node.Method == ir.CastElements || node.Method == ir.CastDomain:
+		case node.Method == ir.CastText:
+			target := bindValue(query.NewInteger(int64(node.Type.OID)))
+			return bindCall(builtin.CastThroughText, []binding{operand, target}, []*types.Type{node.Operand.GetType().Type.GetBase(), types.ObjectID})
+		default:
 			return bindCast(node, operand)
 		}
 	case *ir.Call:
 		if operands := compileOperands(node.Arguments...); operands != nil && node.Function.Scalar != nil && !node.PassesArray && node.Function.Volatility != builtin.Volatile {
 			return bindCall(node.Function, operands, listTypes(node.Arguments))
+		}
+	case *ir.Subscript:
+		if node.Lower == nil && node.Replacement == nil && node.Array.GetType().Type.GetBase().Element != nil {
+			if operands := compileOperands(append([]ir.Expr{node.Array}, node.Upper...)...); operands != nil {
+				return bindCall(builtin.GetElement, operands, nil)
+			}
+		}
+	case *ir.Case:
+		if node.Operand == nil && node.Else != nil {
+			return bindCase(node)
 		}
 	case *ir.Test:
 		return combineValues(compileOperands(node.Operand), func(values []query.Value) bool {
@@ -115,5 +130,28 @@ func bindCoalesce(operands []binding) binding {
 			value, err = operands[index](inputs)
 		}
 		return value, err
+	}
+}
+
+// bindCase returns nil unless compileEvaluation accepts all parts of node, which has no operand.
+func bindCase(node *ir.Case) binding {
+	var parts []ir.Expr
+	for _, branch := range node.Branches {
+		parts = append(parts, branch.Condition, branch.Result)
+	}
+	operands := compileOperands(append(parts, node.Else)...)
+	if operands == nil {
+		return nil
+	}
+	return func(inputs *Inputs) (query.Value, error) {
+		rest := operands
+		for ; len(rest) > 1; rest = rest[2:] {
+			if condition, err := rest[0](inputs); err != nil {
+				return condition, err
+			} else if condition.Integer() != 0 {
+				return rest[1](inputs)
+			}
+		}
+		return rest[0](inputs)
 	}
 }

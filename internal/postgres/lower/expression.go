@@ -33,6 +33,9 @@ func renderExpr(r *renderer, expression ir.Expr) string {
 }
 
 func renderNode(r *renderer, expression ir.Expr) string {
+	if part := compileExtraction(r.planner, expression); part != nil {
+		return r.addBinding(expression, part)
+	}
 	switch node := expression.(type) {
 	case *ir.ColumnRef:
 		return renderColumn(r, node)
