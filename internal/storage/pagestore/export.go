@@ -41,8 +41,8 @@ type StoredPage struct {
 	Hash Hash
 	// Record is a full record of the page. It is empty if the page is unwritten or the receiver has it.
 	Record []byte
-	// IsLost says that no member has the content with Hash. Record is then empty.
-	IsLost bool
+	// IsUnreadable says that the source's copy is damaged, and IsLost that no other member has one either. Record is then empty.
+	IsUnreadable, IsLost bool
 }
 
 // Decode writes the content of a page that has a record to destination, and verifies its hash.
@@ -77,8 +77,8 @@ const sparseGroupPages = GroupSize / 4
 
 // Export is a pinned checkpoint or version. It is safe for concurrent use.
 type Export struct {
-	// ListsLostPages makes ReadGroup report a page whose error wraps ErrPageLost as StoredPage.IsLost, and continue.
-	ListsLostPages bool
+	// ListsUnreadablePages makes ReadGroup report a damaged page as StoredPage.IsUnreadable, and continue.
+	ListsUnreadablePages bool
 
 	store  *Store
 	source checkpoint // The table lacks changedKeys, and its pages beyond baseLimits were truncated.
@@ -130,6 +130,15 @@ func (e *Export) Description() Description { return e.source.description }
 // ReadGroup calls visit for each page of group in order. receiverHashes has one element for each
 // page. A page with another hash comes with its verified record, which is valid during the call.
 func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(StoredPage)) error {
+	return e.readGroup(group, receiverHashes, true, visit)
+}
+
+// ReadUnverifiedGroup is ReadGroup for a receiver that verifies the records. It passes stored ones on as they are.
+func (e *Export) ReadUnverifiedGroup(group Group, receiverHashes []Hash, visit func(StoredPage)) error {
+	return e.readGroup(group, receiverHashes, false, visit)
+}
+
+func (e *Export) readGroup(group Group, receiverHashes []Hash, verifiesRecords bool, visit func(StoredPage)) error {
 	entries, err := e.store.readLeaf(e.source.table, group)
 	if err != nil {
 		return e.store.reportCorruption(fmt.Errorf("export %v: %w", group.getKey(0), err))
@@ -155,13 +164,16 @@ func (e *Export) ReadGroup(group Group, receiverHashes []Hash, visit func(Stored
 			}
 		case origin == originCache && e.store.cache.peekBlock(key, e.version.sequence, stored.hash, block[:]):
 			page.Record = encoder.records.encodeRecord(block[:])
+		case !verifiesRecords && !stored.isDelta() && !stored.isLostPage() && reader.batch.findRecord(stored) != nil:
+			page.Record = reader.batch.findRecord(stored)
 		default:
 			err := reader.readBlock(e.source.table, stored, block[:])
 			if err != nil && !e.store.copySubstitute(stored, block[:]) {
 				err = e.store.reportCorruption(fmt.Errorf("export %v: %w", key, e.store.markPageLoss(key, err)))
-				if page.IsLost = e.ListsLostPages && errors.Is(err, ErrPageLost); !page.IsLost {
+				if !e.ListsUnreadablePages || !IsDamage(err) {
 					return err
 				}
+				page.IsUnreadable, page.IsLost = true, errors.Is(err, ErrPageLost)
 			} else if page.Record = reader.record; stored.isDelta() || err != nil {
 				page.Record = encoder.records.encodeRecord(block[:])
 			}

@@ -14,6 +14,9 @@ func (e entry) isLostPage() bool { return !e.isDelta() && e.length() == int64(le
 // IncomingGroup is a group whose local pages have been verified.
 type IncomingGroup struct {
 	Group
+	// VerifiedCount is the number of local copies that InspectGroup has read.
+	VerifiedCount int
+
 	pass     int
 	previous importedGroup
 	// localEntries has GroupSize elements, which are empty for a page that is unwritten or unreadable. If an
@@ -64,6 +67,7 @@ func (g *IncomingGroup) verifyLocalPages(source *table, candidates []entry) {
 	for position, stored := range candidates {
 		if !stored.isEmpty() && reader.readBlock(source, stored, block[:]) == nil {
 			work.countPage()
+			g.VerifiedCount++
 			g.localEntries[position] = storedBlock{stored, reader.header.base}
 		}
 	}
@@ -83,7 +87,7 @@ func (g *IncomingGroup) LocalHashes() []Hash {
 // IsNew reports whether neither a pass nor an earlier import has stored the group.
 func (g *IncomingGroup) IsNew() bool { return g.previous == importedGroup{} }
 
-// SetPages verifies the sender's answer to LocalHashes and keeps pages until StoreGroup.
+// SetPages verifies the sender's answer to LocalHashes and keeps pages until StoreGroup. An unreadable page must be lost.
 func (g *IncomingGroup) SetPages(pages []StoredPage) error {
 	if len(pages) != g.PageCount {
 		return fmt.Errorf("%w: group has %d pages, expected %d", ErrInvalidTransfer, len(pages), g.PageCount)
@@ -96,7 +100,7 @@ func (g *IncomingGroup) SetPages(pages []StoredPage) error {
 			pages[position].Record = lostPageRecord
 			continue
 		}
-		if len(page.Record) == 0 && (page.Hash == 0 || page.Hash == g.localEntries[position].hash) {
+		if len(page.Record) == 0 && !page.IsUnreadable && (page.Hash == 0 || page.Hash == g.localEntries[position].hash) {
 			continue
 		}
 		work.countPage()

@@ -75,18 +75,23 @@ func (r *receiver) startCheckpointStages(p pipeline, peer *stream, pageCounts pa
 		return &answeredGroup{IncomingGroup: r.importer.InspectGroup(group)}, nil
 	})
 	requested := startSerialStage(p, inspected, checkpointWindow, func(group *answeredGroup) (*answeredGroup, error) {
-		return group, peer.sendMessage(p.ctx, encodeHashes(group.IncomingGroup))
+		return group, peer.sendMessage(p.ctx, encodeHashes(kindHashes, group.Group, group.LocalHashes()))
 	})
 	answered := startSerialStage(p, requested, 0, func(group *answeredGroup) (_ *answeredGroup, err error) {
 		group.reply, err = peer.receiveMessage(kindPages)
 		return group, err
 	})
-	return startParallelStage(p, answered, storeWorkerCount, func(group *answeredGroup) (_ *answeredGroup, err error) {
+	return startParallelStage(p, answered, storeWorkerCount, func(group *answeredGroup) (*answeredGroup, error) {
 		defer group.reply.release()
 		group.byteCount = int64(len(group.reply.content))
-		if group.recordCount, err = verifyPages(group.IncomingGroup, group.reply, false); err != nil {
+		pages, err := decodePages(group.reply.payload(), group.Group)
+		if err == nil {
+			err = group.SetPages(pages)
+		}
+		if err != nil {
 			return nil, err
 		}
+		group.recordCount = countRecords(pages)
 		return group, r.importer.StoreGroup(group.IncomingGroup)
 	})
 }

@@ -14,6 +14,8 @@ const (
 	maxSavedTime = 2 * time.Millisecond
 	// The receiver counts as the bottleneck for busyDuration after it has delayed an answer.
 	busyDuration = 500 * time.Millisecond
+	// A spread pass makes up for a delay of up to maxSpreadBacklog, and counts as such for spreadingDuration after a wait.
+	maxSpreadBacklog, spreadingDuration = 10 * time.Millisecond, 100 * time.Millisecond
 )
 
 // transferLimiter spaces a receiver's reads from all sources. It is safe for concurrent use.
@@ -21,9 +23,10 @@ type transferLimiter struct {
 	mutex sync.Mutex
 	// The rate is the lower of ceiling, which operators set, and pacedRate, which the Pacer sets. Both are bytes per
 	// second and may be infinite.
-	ceiling, pacedRate float64
-	nextReadTime       time.Time
-	lastBusyTime       time.Time
+	ceiling, pacedRate            float64
+	nextReadTime                  time.Time
+	lastBusyTime                  time.Time
+	nextGroupTime, lastSpreadTime time.Time
 	// sampledBytes have been read since sampleTime.
 	sampledBytes int64
 	sampleTime   time.Time
@@ -60,22 +63,63 @@ func (l *transferLimiter) takeMeasuredRate() float64 {
 
 // waitForBytes counts a read of byteCount bytes, and waits until the rate allows the next.
 func (l *transferLimiter) waitForBytes(ctx context.Context, byteCount int) error {
+	return l.waitForTurn(ctx, byteCount, true)
+}
+
+// waitForWork is waitForBytes for local work that costs as much as byteCount bytes. The ceiling does not apply to it.
+func (l *transferLimiter) waitForWork(ctx context.Context, byteCount int) error {
+	return l.waitForTurn(ctx, byteCount, false)
+}
+
+func (l *transferLimiter) waitForTurn(ctx context.Context, byteCount int, hasCeiling bool) error {
 	l.mutex.Lock()
-	now := time.Now()
+	now, rate := time.Now(), l.pacedRate
+	if hasCeiling {
+		rate = min(rate, l.ceiling)
+	}
 	if earliest := now.Add(-maxSavedTime); l.nextReadTime.Before(earliest) {
 		l.nextReadTime = earliest
 	}
-	l.nextReadTime = l.nextReadTime.Add(time.Duration(float64(byteCount) / min(l.ceiling, l.pacedRate) * float64(time.Second)))
+	l.nextReadTime = l.nextReadTime.Add(time.Duration(float64(byteCount) / rate * float64(time.Second)))
 	l.sampledBytes += int64(byteCount)
 	delay := l.nextReadTime.Sub(now)
-	if delay > 0 {
+	if math.IsInf(rate, 1) {
+		delay = 0
+	} else if delay > 0 {
 		l.lastBusyTime = l.nextReadTime
 	}
 	l.mutex.Unlock()
+	return sleepIfPositive(ctx, delay)
+}
+
+// waitForGroup spaces its callers by interval.
+func (l *transferLimiter) waitForGroup(ctx context.Context, interval time.Duration) error {
+	l.mutex.Lock()
+	now := time.Now()
+	if earliest := now.Add(-maxSpreadBacklog); l.nextGroupTime.Before(earliest) {
+		l.nextGroupTime = earliest
+	}
+	l.nextGroupTime = l.nextGroupTime.Add(interval)
+	delay := l.nextGroupTime.Sub(now)
+	if delay > 0 {
+		l.lastSpreadTime, l.lastBusyTime = now, now
+	}
+	l.mutex.Unlock()
+	return sleepIfPositive(ctx, delay)
+}
+
+func sleepIfPositive(ctx context.Context, delay time.Duration) error {
 	if delay > 0 && !timeutil.Sleep(ctx, delay) {
 		return ctx.Err()
 	}
 	return nil
+}
+
+// isSpreading reports whether waitForGroup currently limits the transfer.
+func (l *transferLimiter) isSpreading() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.lastSpreadTime) < spreadingDuration
 }
 
 // reportBusyReceiver states that an answer waits for the receiver's processors or disk.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"quorate/internal/storage/pagestore"
 )
 
 const (
@@ -25,6 +27,11 @@ const (
 	// the cost of mistaking noise for an effect (journal/decisions/replacement.md).
 	minCapacityShare = 0.5
 	minPacedRate     = 8 << 20 // Bytes per second.
+
+	// A short transfer would be over before feedback could spare the clients. Beside clients, the first pass is therefore
+	// spread evenly over spreadDuration, or covers minSpreadRate bytes of pages per second if that is faster.
+	spreadDuration = 2500 * time.Millisecond
+	minSpreadRate  = 512 << 20
 )
 
 // latencies holds one value for reads and one for writes. 0 means that there was no such request.
@@ -36,8 +43,8 @@ type latencyThresholds struct {
 	sampleCount int
 }
 
-// Pacer sets the rate of a node's Fetch by the latency of the cluster's clients. The rate starts without a limit,
-// and falls while that latency is above its level before the transfer. A new node learns this level from its
+// Pacer sets the rate of a node's Fetch by the latency of the cluster's clients. The rate starts without a limit
+// other than spreadDuration, and falls while that latency is above its level before the transfer. A new node learns this level from its
 // sources. The zero value is ready, and it is safe for concurrent use.
 type Pacer struct {
 	mutex sync.Mutex
@@ -83,6 +90,7 @@ func (f *pacedFetch) adjustRate(sample latencies) {
 		f.capacity += (measuredRate - f.capacity) / 4
 	}
 	switch {
+	case f.limiter.isSpreading(): // The hardware keeps up, and the transfer soon ends.
 	case excess <= f.toleratedExcess:
 		f.lowSampleCount++
 		f.cutCount, f.rate = 0, f.rate*(1+recoveryStep*float64(f.lowSampleCount))
@@ -133,6 +141,17 @@ func (p *Pacer) adoptThresholds(offered latencyThresholds) {
 	}
 }
 
+// getSpreadInterval returns the least time between two groups in the first pass of the running Fetch, which has pageCount pages.
+func (p *Pacer) getSpreadInterval(pageCount int64) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.fetch.thresholds.sampleCount == 0 {
+		return 0
+	}
+	const maxInterval = time.Second * pagestore.GroupSize * pagestore.PageSize / minSpreadRate
+	return min(spreadDuration*pagestore.GroupSize/time.Duration(max(pageCount, 1)), maxInterval)
+}
+
 // beginFetch returns the limiter that p adjusts until endFetch. A bytesPerSecond of 0 sets no ceiling.
 func (p *Pacer) beginFetch(bytesPerSecond int64) *transferLimiter {
 	started := &pacedFetch{limiter: newTransferLimiter(), rate: math.Inf(1), thresholds: p.getThresholds()}
@@ -153,7 +172,7 @@ func (p *Pacer) endFetch() {
 func (p *Pacer) isLimiting() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.fetch != nil && p.fetch.rate < p.fetch.capacity
+	return p.fetch != nil && (p.fetch.rate < p.fetch.capacity || p.fetch.limiter.isSpreading())
 }
 
 // addTransfers counts the transfers that the node serves.

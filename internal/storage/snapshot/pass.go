@@ -13,6 +13,8 @@ import (
 const (
 	// inspectorCount is the number of groups whose local pages the receiver reads and verifies at once.
 	inspectorCount = 8
+	// Verifying a local page costs about as much processor time as the transfer of verifiedPageWorkBytes.
+	verifiedPageWorkBytes = 1536
 	// maxQueuedTaskCount bounds the inspected groups that wait for a source.
 	maxQueuedTaskCount = 32
 	// A source that has nothing else to do repeats up to maxRepeatedCount requests of other sources at a time, once
@@ -20,8 +22,6 @@ const (
 	maxRepeatedCount = 4
 	minOverdueAge    = 20 * time.Millisecond
 )
-
-var errLostPage = errors.New("the source has lost a page")
 
 // pass is the queue of one pass over all groups.
 type pass struct {
@@ -42,8 +42,9 @@ type task struct {
 	// holders are the sources that have an unanswered request for it. The last one got it at requestTime.
 	holders     []*source
 	requestTime time.Time
-	// incompleteSources have answered that one of its pages is lost.
+	// incompleteSources have answered that one of its pages is unreadable.
 	incompleteSources []*source
+	history           groupHistory
 	// isClaimed says that an answer is being stored or has been.
 	isClaimed bool
 }
@@ -99,10 +100,14 @@ func (r *receiver) startInspectors(p *pass) (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var inspectors sync.WaitGroup
 	allGroups, groups := r.importer.Groups(), make(chan pagestore.Group, inspectorCount)
+	var interval time.Duration
+	if r.progress.Pass == 1 {
+		interval = r.options.Pacer.getSpreadInterval(p.remainingPages)
+	}
 	inspectors.Go(func() {
 		defer close(groups)
 		for group := range allGroups {
-			if sendValue(ctx, groups, group) != nil {
+			if r.limiter.waitForGroup(ctx, interval) != nil || sendValue(ctx, groups, group) != nil {
 				return
 			}
 		}
@@ -110,7 +115,8 @@ func (r *receiver) startInspectors(p *pass) (stop func()) {
 	for range inspectorCount {
 		inspectors.Go(func() {
 			for group := range groups {
-				if sendValue(ctx, p.inspected, &task{IncomingGroup: r.importer.InspectGroup(group), pass: p}) != nil {
+				next := &task{IncomingGroup: r.importer.InspectGroup(group), pass: p}
+				if sendValue(ctx, p.inspected, next) != nil || r.limiter.waitForWork(ctx, next.VerifiedCount*verifiedPageWorkBytes) != nil {
 					return
 				}
 			}
@@ -147,7 +153,7 @@ func (r *receiver) assignTasks() {
 	}
 }
 
-// hasUntriedSource reports whether a source other than excluded may have the pages of t that others have lost.
+// hasUntriedSource reports whether a source other than excluded may have the pages of t that others cannot read.
 func (r *receiver) hasUntriedSource(t *task, excluded *source) bool {
 	return t.pass.onlySource == nil && slices.ContainsFunc(r.sources, func(s *source) bool { return s != excluded && !slices.Contains(t.incompleteSources, s) })
 }
@@ -185,7 +191,7 @@ func (r *receiver) findOverdueTask(idle *source) *task {
 }
 
 // handlePages takes the answer to the oldest request of s, for which its reader has taken a store slot.
-func (r *receiver) handlePages(s *source, t *task, reply *message) {
+func (r *receiver) handlePages(s *source, reply *message) {
 	releaseReply := func() {
 		reply.release()
 		<-r.storeSlots
@@ -194,6 +200,7 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 		releaseReply()
 		return
 	}
+	t, history := s.inFlight[0].task, s.inFlight[0].history
 	s.completeRequest()
 	s.receivedBytes += int64(len(reply.content))
 	r.progress.ReceivedBytes += int64(len(reply.content))
@@ -204,9 +211,9 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 	}
 	t.isClaimed = true
 	t.pass.storingCount++
-	acceptsLostPages := !r.hasUntriedSource(t, s)
+	isLastSource := !r.hasUntriedSource(t, s)
 	r.workers.Go(func() {
-		recordCount, sourceErr := verifyPages(t.IncomingGroup, reply, acceptsLostPages)
+		recordCount, sourceErr := history.verifyAnswer(t.IncomingGroup, reply, isLastSource)
 		var storeErr error
 		if sourceErr == nil {
 			storeErr = r.importer.StoreGroup(t.IncomingGroup)
@@ -215,8 +222,12 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 		r.sendEvent(func() error {
 			t.pass.storingCount--
 			switch t.isClaimed = sourceErr == nil; {
-			case errors.Is(sourceErr, errLostPage):
-				t.incompleteSources = append(t.incompleteSources, s)
+			case errors.Is(sourceErr, errUnverifiedDamage):
+				t.history = groupHistory{needsVerification: true}
+			case errors.Is(sourceErr, errUnreadablePage):
+				if t.history, t.incompleteSources = history, append(t.incompleteSources, s); isLastSource {
+					r.removeSource(s, sourceErr)
+				}
 			case sourceErr != nil:
 				r.removeSource(s, sourceErr)
 			case storeErr == nil:
@@ -228,24 +239,4 @@ func (r *receiver) handlePages(s *source, t *task, reply *message) {
 			return storeErr
 		})
 	})
-}
-
-// verifyPages gives group the pages of reply, which alias it, and returns the number of their records.
-func verifyPages(group *pagestore.IncomingGroup, reply *message, acceptsLostPages bool) (recordCount int64, err error) {
-	if err := decompressPages(reply); err != nil {
-		return 0, err
-	}
-	pages, err := decodePages(reply.payload(), group.Group)
-	if err != nil {
-		return 0, err
-	}
-	for _, page := range pages {
-		if page.IsLost && !acceptsLostPages {
-			return 0, errLostPage
-		}
-		if len(page.Record) > 0 {
-			recordCount++
-		}
-	}
-	return recordCount, group.SetPages(pages)
 }

@@ -37,16 +37,17 @@ var (
 type messageKind byte
 
 const (
-	kindRequest         messageKind = 1  // Receiver: a request.
-	kindRefusal         messageKind = 2  // Source: error text. It can replace any other message.
-	kindKeepalive       messageKind = 3  // Source: a checkpoint is still being written.
-	kindDescription     messageKind = 4  // Source: the description of the checkpoint.
-	kindHashes          messageKind = 5  // Receiver: the hashes of its pages in one group.
-	kindPages           messageKind = 6  // Source: the pages of one group.
-	kindRefresh         messageKind = 7  // Receiver: the minimum index of the next offer.
-	kindOffer           messageKind = 8  // Source: the version from which it answers the following groups.
-	kindCompressedPages messageKind = 9  // Source: the payload of kindPages as a Zstandard frame.
-	kindBitmap          messageKind = 10 // Source: a part of the bitmap of its hot pages.
+	kindRequest          messageKind = 1  // Receiver: a request.
+	kindRefusal          messageKind = 2  // Source: error text. It can replace any other message.
+	kindKeepalive        messageKind = 3  // Source: a checkpoint is still being written.
+	kindDescription      messageKind = 4  // Source: the description of the checkpoint.
+	kindHashes           messageKind = 5  // Receiver: the hashes of its pages in one group.
+	kindPages            messageKind = 6  // Source: the pages of one group.
+	kindRefresh          messageKind = 7  // Receiver: the minimum index of the next offer.
+	kindOffer            messageKind = 8  // Source: the version from which it answers the following groups.
+	kindCompressedPages  messageKind = 9  // Source: the payload of kindPages as a Zstandard frame.
+	kindBitmap           messageKind = 10 // Source: a part of the bitmap of its hot pages.
+	kindUnverifiedHashes messageKind = 11 // Receiver: kindHashes, but the source need not verify the records.
 )
 
 // stripe selects one of every count groups that hold pageCounts pages.
@@ -184,12 +185,14 @@ func decodeHashes(payload []byte) (pagestore.Group, []pagestore.Hash, error) {
 	return pagestore.Group{Space: pagestore.Space(space), FirstNumber: uint32(number), PageCount: pageCount}, hashes, reader.Finish()
 }
 
-// lostPageMarker is the record of a page with IsLost. It is too short for any other.
-const lostPageMarker = "\x00"
+// These take the place of the record of an unreadable page. They are too short for any other.
+const lostPageMarker, damagedPageMarker = "\x00", "\x01"
 
 func appendPage(buffer []byte, page pagestore.StoredPage) []byte {
 	if page.IsLost {
 		page.Record = []byte(lostPageMarker)
+	} else if page.IsUnreadable {
+		page.Record = []byte(damagedPageMarker)
 	}
 	return codec.AppendBytes(appendHash(buffer, page.Hash), page.Record)
 }
@@ -200,8 +203,8 @@ func decodePages(payload []byte, group pagestore.Group) ([]pagestore.StoredPage,
 	pages := make([]pagestore.StoredPage, group.PageCount)
 	for position := range pages {
 		pages[position] = pagestore.StoredPage{Hash: readHash(&reader), Record: reader.ReadBytes()}
-		if page := &pages[position]; string(page.Record) == lostPageMarker {
-			page.Record, page.IsLost = nil, true
+		if page := &pages[position]; string(page.Record) == lostPageMarker || string(page.Record) == damagedPageMarker {
+			page.Record, page.IsUnreadable, page.IsLost = nil, true, string(page.Record) == lostPageMarker
 		}
 	}
 	return pages, reader.Finish()

@@ -134,7 +134,7 @@ func (s *sender) receiveRequests(minimumIndex uint64, answers chan<- chan answer
 		if err := sendValue(s.ctx, answers, future); err != nil || s.export == nil {
 			return err
 		}
-		received, err := s.stream.receiveMessage(kindHashes, kindRefresh)
+		received, err := s.stream.receiveMessage(kindHashes, kindUnverifiedHashes, kindRefresh)
 		if err != nil {
 			return classifyConnectionError(err)
 		}
@@ -159,7 +159,7 @@ func (s *sender) startAnswer(received *message) (chan answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.startRead(group, hashes), nil
+	return s.startRead(group, hashes, received.kind() == kindHashes), nil
 }
 
 // replaceExport pins the latest version for the requests that follow, and returns its offer.
@@ -183,7 +183,7 @@ func (s *sender) replaceExport(minimumIndex uint64) chan answer {
 		return future
 	}
 	s.export = &sharedExport{Export: version.OpenExport()}
-	s.export.ListsLostPages = true
+	s.export.ListsUnreadablePages = true
 	reply := newMessage(kindOffer)
 	reply.content = appendOffer(reply.content, offer{s.export.Description(), s.options.BytesPerSecond, s.options.Pacer.getThresholds()})
 	future <- answer{message: reply}
@@ -191,14 +191,18 @@ func (s *sender) replaceExport(minimumIndex uint64) chan answer {
 }
 
 // startRead reads the pages of group that differ from receiverHashes in the background.
-func (s *sender) startRead(group pagestore.Group, receiverHashes []pagestore.Hash) chan answer {
+func (s *sender) startRead(group pagestore.Group, receiverHashes []pagestore.Hash, verifiesRecords bool) chan answer {
 	future, export := make(chan answer, 1), s.export
+	readGroup := export.ReadUnverifiedGroup
+	if verifiesRecords {
+		readGroup = export.ReadGroup
+	}
 	export.reads.Add(1)
 	s.readPermits <- struct{}{}
 	s.Go(func() error {
 		reply := newMessage(kindPages)
 		reply.content = appendGroup(reply.content, group)
-		err := export.ReadGroup(group, receiverHashes, func(page pagestore.StoredPage) { reply.content = appendPage(reply.content, page) })
+		err := readGroup(group, receiverHashes, func(page pagestore.StoredPage) { reply.content = appendPage(reply.content, page) })
 		<-s.readPermits
 		export.reads.Done()
 		if s.compressionPermits != nil && s.options.ShouldCompress() {

@@ -41,7 +41,7 @@ func (s *sender) startExpectedRead(expected pagestore.Group) (chan answer, error
 		if err != nil {
 			return nil, err
 		}
-		return s.startRead(group, hashes), nil
+		return s.startRead(group, hashes, true), nil
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/storage/pagestore"
 )
 
 const (
@@ -44,6 +43,7 @@ type source struct {
 // sourceRequest asks for the pages of task or, if that is nil, for an offer with at least minimumIndex.
 type sourceRequest struct {
 	task         *task
+	history      groupHistory // That of task at sendTime.
 	minimumIndex uint64
 	sendTime     time.Time
 }
@@ -67,7 +67,7 @@ func (s *source) requestOffer(minimumIndex uint64) {
 
 func (s *source) requestGroup(t *task) {
 	t.holders, t.requestTime = append(t.holders, s), time.Now()
-	s.addRequest(sourceRequest{task: t})
+	s.addRequest(sourceRequest{task: t, history: t.history})
 }
 
 func (s *source) addRequest(added sourceRequest) {
@@ -135,22 +135,13 @@ func (r *receiver) exchangeMessages(ctx context.Context, s *source) error {
 func (q sourceRequest) encode(isFirst bool) (encoded *message) {
 	switch {
 	case q.task != nil:
-		return encodeHashes(q.task.IncomingGroup)
+		return q.history.encodeRequest(q.task.IncomingGroup)
 	case isFirst:
 		encoded = newMessage(kindRequest)
 		encoded.content = appendRequest(encoded.content, request{version: pullVersion, minimumIndex: q.minimumIndex})
 	default:
 		encoded = newMessage(kindRefresh)
 		encoded.content = codec.AppendUint(encoded.content, q.minimumIndex)
-	}
-	return encoded
-}
-
-func encodeHashes(group *pagestore.IncomingGroup) *message {
-	encoded := newMessage(kindHashes)
-	encoded.content = appendGroup(encoded.content, group.Group)
-	for _, hash := range group.LocalHashes() {
-		encoded.content = appendHash(encoded.content, hash)
 	}
 	return encoded
 }
@@ -174,6 +165,6 @@ func (r *receiver) receiveAnswer(ctx context.Context, s *source, peer *stream, t
 	if err := sendValue(ctx, r.storeSlots, struct{}{}); err != nil {
 		return err
 	}
-	r.sendEvent(func() error { r.handlePages(s, t, reply); return nil })
+	r.sendEvent(func() error { r.handlePages(s, reply); return nil })
 	return nil
 }

@@ -331,3 +331,44 @@ type recordingConnection struct {
 }
 
 func (c recordingConnection) Write(source []byte) (int, error) { return c.written.Write(source) }
+
+// openDamagedSource returns a source of pageCount pages in which the byte at offset of the first segment is wrong.
+func openDamagedSource(t *testing.T, pageCount uint32, offset int64) (_ *testSource, reportCount *atomic.Int32) {
+	disk, reportCount := newSource(t, pageCount).disk, new(atomic.Int32)
+	require.NoError(t, disk.FlipByte(disk.ListPaths()[0], offset))
+	options := pagestoretest.MakeOptions(disk)
+	options.OnCorrupt = func(error) { reportCount.Add(1) }
+	return &testSource{replica: &replica{Store: pagestoretest.OpenStore(t, options)}}, reportCount
+}
+
+func TestSourcesWithDifferentDamageCompleteOneGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, firstReportCount := openDamagedSource(t, pagestore.GroupSize, 100)
+		second, _ := openDamagedSource(t, pagestore.GroupSize, 20_000)
+		for _, alone := range []*testSource{first, second} {
+			_, err := fetchFrom(t.Context(), openReplica(t, memoryfs.New()), FetchOptions{}, alone)
+			require.ErrorIs(t, err, errUnreadablePage)
+		}
+		destination, startTime := openReplica(t, memoryfs.New()), time.Now()
+		_, err := fetchFrom(t.Context(), destination, FetchOptions{}, first, second)
+		require.NoError(t, errors.Join(err, newSource(t, pagestore.GroupSize).pages.VerifyLatest(destination.Store)))
+		if duration := time.Since(startTime); duration >= redialDelay || firstReportCount.Load() == 0 {
+			t.Fatalf("the transfer took %v and a source reported damage %d times, expected no redial and a report", duration, firstReportCount.Load())
+		}
+	})
+}
+
+func TestFirstPassIsSpreadOnlyBesideClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expected = time.Second * largePageCount * pagestore.PageSize / minSpreadRate
+		source, pacer := &testSource{replica: newSource(t, largePageCount)}, new(Pacer)
+		if progress, _ := measureCopy(t, FetchOptions{Pacer: pacer}, source); progress.Passes[0].Duration > expected/4 {
+			t.Errorf("without clients, the first pass took %v", progress.Passes[0].Duration)
+		}
+		pacer.ObserveLatency(usualLatency, usualLatency)
+		progress, _ := measureCopy(t, FetchOptions{Pacer: pacer}, source)
+		if first, final := progress.Passes[0].Duration, progress.Passes[1].Duration; (first-expected).Abs() > expected/4 || final > expected/4 {
+			t.Errorf("beside clients, the passes took %v and %v, expected %v for the first and little for the final one", first, final, expected)
+		}
+	})
+}

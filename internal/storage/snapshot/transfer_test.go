@@ -211,10 +211,14 @@ func TestFetchRepairsCorruptPage(t *testing.T) {
 	requireCopy(t, source, destination, transfer{}, 1)
 }
 
-func TestSourceNeverSendsCorruptPage(t *testing.T) {
+func TestCorruptPageOfTheSourceIsNeverInstalled(t *testing.T) {
 	source, destination := newSource(t, pagestore.GroupSize), newSource(t, 3)
 	require.NoError(t, source.disk.FlipByte(source.disk.ListPaths()[0], 30_000))
-	result := runTransfer(t, source, destination, transfer{})
+	require.ErrorIs(t, runTransfer(t, source, destination, transfer{}).fetchErr, errUnreadablePage)
+	if source.Statistics().CorruptReads == 0 {
+		t.Error("the source has not noticed its damage")
+	}
+	result := runTransfer(t, source, newSource(t, 3), transfer{isRelease050: true})
 	require.ErrorIs(t, result.serveErr, pagestore.ErrCorrupt)
 	require.ErrorIs(t, result.fetchErr, ErrRefused)
 	require.NoError(t, destination.pages.VerifyLatest(destination.Store))
