@@ -187,6 +187,7 @@ func (m *Machine) openComponents(temporaryDirectory string) (err error) {
 		return err
 	}
 	m.Jobs = job.NewManager(m.Database, m.Writer)
+	m.Jobs.CanResumeBuilds = func() bool { return m.GetClusterVersion() >= changeset.Format060 }
 	m.Readers = reader.NewPool(m.Database, readerCount)
 	m.Transactions = transaction.NewManager(m.Database, m.Writer, m.Jobs, transaction.Options{})
 	m.local = localDatabase{machine: m, applier: changeset.NewApplier(m.Store)}
