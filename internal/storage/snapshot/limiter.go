@@ -14,8 +14,9 @@ const (
 	maxSavedTime = 2 * time.Millisecond
 	// The receiver counts as the bottleneck for busyDuration after it has delayed an answer.
 	busyDuration = 500 * time.Millisecond
-	// A spread pass makes up for a delay of up to maxSpreadBacklog, and counts as such for spreadingDuration after a wait.
-	maxSpreadBacklog, spreadingDuration = 10 * time.Millisecond, 100 * time.Millisecond
+	// A spread pass makes up for a delay of up to maxSpreadBacklog. It counts as spread while it has at least minSpreadShare
+	// of its planned rate.
+	maxSpreadBacklog, minSpreadShare = 10 * time.Millisecond, 0.7
 )
 
 // transferLimiter spaces a receiver's reads from all sources. It is safe for concurrent use.
@@ -23,10 +24,12 @@ type transferLimiter struct {
 	mutex sync.Mutex
 	// The rate is the lower of ceiling, which operators set, and pacedRate, which the Pacer sets. Both are bytes per
 	// second and may be infinite.
-	ceiling, pacedRate            float64
-	nextReadTime                  time.Time
-	lastBusyTime                  time.Time
-	nextGroupTime, lastSpreadTime time.Time
+	ceiling, pacedRate float64
+	nextReadTime       time.Time
+	lastBusyTime       time.Time
+	// The intervals of waitForGroup since spreadStartTime add up to plannedDuration.
+	spreadStartTime, nextGroupTime time.Time
+	plannedDuration                time.Duration
 	// sampledBytes have been read since sampleTime.
 	sampledBytes int64
 	sampleTime   time.Time
@@ -102,8 +105,12 @@ func (l *transferLimiter) waitForGroup(ctx context.Context, interval time.Durati
 	l.nextGroupTime = l.nextGroupTime.Add(interval)
 	delay := l.nextGroupTime.Sub(now)
 	if delay > 0 {
-		l.lastSpreadTime, l.lastBusyTime = now, now
+		l.lastBusyTime = now
 	}
+	if l.plannedDuration == 0 {
+		l.spreadStartTime = now
+	}
+	l.plannedDuration += interval
 	l.mutex.Unlock()
 	return sleepIfPositive(ctx, delay)
 }
@@ -119,7 +126,7 @@ func sleepIfPositive(ctx context.Context, delay time.Duration) error {
 func (l *transferLimiter) isSpreading() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Since(l.lastSpreadTime) < spreadingDuration
+	return l.plannedDuration.Seconds() > minSpreadShare*time.Since(l.spreadStartTime).Seconds()
 }
 
 // reportBusyReceiver states that an answer waits for the receiver's processors or disk.
