@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -81,7 +83,7 @@ func TestPageDamagedEverywhereFailsOnlyItsStatements(t *testing.T) {
 	term := leader.GetStatus().Term
 	for _, n := range cluster {
 		n.expectLostPage("INSERT INTO items SELECT NULL, hex(content) FROM large")
-		n.expectLostPage("DROP TABLE large")
+		n.expectLostPage("DELETE FROM large")
 		n.expectLostPage(sql)
 		n.executeSQL("INSERT INTO items DEFAULT VALUES")
 	}
@@ -94,6 +96,48 @@ func TestPageDamagedEverywhereFailsOnlyItsStatements(t *testing.T) {
 	leader.restoreOneItem()
 	require.WaitUntil(t, testTimeout, "the restore has removed the page", func() bool { return len(leader.lostPages.listLostPages()) == 0 })
 	cluster.expectConsistency()
+}
+
+// The lost page is the first of two overflow pages, so nothing that can be read refers to the second.
+func TestDroppingTheDamagedTableRemovesItsLostPage(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.insertAndDamageRow(cluster)
+	cluster.startNodes()
+	leader, followers := cluster.waitUntilReady()
+	leader.executeSQL("INSERT INTO items DEFAULT VALUES")
+	followers[0].executeSQL("DROP TABLE large")
+	leader.executeSQL("VACUUM")
+	leader.expectInteger("SELECT integrity_check = 'ok' FROM pragma_integrity_check", 1)
+	leader.expectInteger("SELECT page_count - (SELECT max(rootpage) FROM sqlite_schema) FROM pragma_page_count", 0)
+	for _, n := range cluster {
+		require.WaitUntil(t, testTimeout, "the node has no lost page", func() bool { return len(n.lostPages.listLostPages()) == 0 })
+		backup, err := n.OpenBackup(t.Context())
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, backup)
+		require.NoError(t, errors.Join(err, backup.Close()))
+	}
+	leader.expectItemCount(1)
+	cluster.expectConsistency()
+}
+
+func TestCleanupKeepsThePagesBelowTheLostPageOfAnotherTable(t *testing.T) {
+	cluster := startCluster(t)
+	damaged := cluster[:2]
+	content := make([]byte, 12000)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+	cluster[0].executeSQL(fmt.Sprintf("CREATE TABLE dropped AS SELECT x'%x' AS content", content))
+	sql := cluster.insertAndDamageRow(damaged)
+	for _, n := range damaged {
+		n.corruptContent(content[6000:6032])
+	}
+	damaged.startNodes()
+	damaged[0].executeSQL("DROP TABLE dropped")
+	for _, n := range damaged {
+		require.NoError(t, n.machine.Jobs.WaitForCleanup(t.Context()))
+	}
+	cluster[2].start()
+	require.WaitUntil(t, testTimeout, "the holder has supplied the page", func() bool { return damaged[0].trySQL(sql) == nil })
+	damaged[0].expectInteger(sql, 1)
 }
 
 func TestPageIsRepairedOnceItsOnlyHolderReturns(t *testing.T) {
