@@ -24,9 +24,9 @@ type lockCounts struct {
 // HoldsAdvisoryLocks reports whether the writes of s need its ID as service.Client.LockHolderID.
 func (s *Session) HoldsAdvisoryLocks() bool { return len(s.locks.counts) > 0 }
 
-// AcquireAdvisoryLock takes lock until the end of the transaction, or else until ReleaseAdvisoryLock has been called
+// acquireAdvisoryLock takes lock until the end of the transaction, or else until releaseAdvisoryLock has been called
 // as often. Without waits, it returns false instead of waiting.
-func (s *Session) AcquireAdvisoryLock(ctx context.Context, lock service.AdvisoryLock, endsWithTransaction, waits bool) (bool, error) {
+func (s *Session) acquireAdvisoryLock(ctx context.Context, lock service.AdvisoryLock, endsWithTransaction, waits bool) (bool, error) {
 	counts, isHeld := s.locks.counts[lock]
 	if !isHeld {
 		if isGranted, err := s.LockHolder.Acquire(ctx, lock, waits); !isGranted {
@@ -45,32 +45,42 @@ func (s *Session) AcquireAdvisoryLock(ctx context.Context, lock service.Advisory
 	return true, nil
 }
 
-// ReleaseAdvisoryLock reports whether s had taken lock for the session.
-func (s *Session) ReleaseAdvisoryLock(lock service.AdvisoryLock) (wasHeld bool) {
-	if wasHeld = s.locks.counts[lock].sessionCount > 0; wasHeld {
-		s.lowerLockCounts([]service.AdvisoryLock{lock}, func(counts *lockCounts) { counts.sessionCount-- })
+func (s *Session) releaseAdvisoryLock(lock service.AdvisoryLock) {
+	if s.locks.counts[lock].sessionCount > 0 {
+		s.lowerLockCounts([]service.AdvisoryLock{lock}, func(_ service.AdvisoryLock, counts *lockCounts) { counts.sessionCount-- })
 	}
-	return wasHeld
 }
 
 // ReleaseSessionLocks releases all advisory locks but those of the transaction. It must precede the end of a connection.
-func (s *Session) ReleaseSessionLocks() {
-	s.lowerLockCounts(slices.Collect(maps.Keys(s.locks.counts)), func(counts *lockCounts) { counts.sessionCount = 0 })
+func (s *Session) ReleaseSessionLocks() { s.lowerSessionCounts(nil) }
+
+func (s *Session) lowerSessionCounts(maxCounts map[service.AdvisoryLock]int) {
+	s.lowerLockCounts(slices.Collect(maps.Keys(s.locks.counts)), func(lock service.AdvisoryLock, counts *lockCounts) {
+		counts.sessionCount = min(counts.sessionCount, max(maxCounts[lock], 0))
+	})
+}
+
+// releaseTransactionLock takes a lock that no savepoint has seen.
+func (s *Session) releaseTransactionLock(lock service.AdvisoryLock) {
+	locks := s.locks.transactionLocks
+	index := slices.Index(locks, lock)
+	s.locks.transactionLocks = append(slices.Delete(locks, index, index+1), lock)
+	s.releaseTransactionLocks(len(locks) - 1)
 }
 
 // releaseTransactionLocks keeps the first keptCount.
 func (s *Session) releaseTransactionLocks(keptCount int) {
 	if len(s.locks.transactionLocks) > keptCount {
-		s.lowerLockCounts(s.locks.transactionLocks[keptCount:], func(counts *lockCounts) { counts.isInTransaction = false })
+		s.lowerLockCounts(s.locks.transactionLocks[keptCount:], func(_ service.AdvisoryLock, counts *lockCounts) { counts.isInTransaction = false })
 		s.locks.transactionLocks = s.locks.transactionLocks[:keptCount]
 	}
 }
 
-func (s *Session) lowerLockCounts(locks []service.AdvisoryLock, lower func(*lockCounts)) {
+func (s *Session) lowerLockCounts(locks []service.AdvisoryLock, lower func(service.AdvisoryLock, *lockCounts)) {
 	var released []service.AdvisoryLock
 	for _, lock := range locks {
 		counts := s.locks.counts[lock]
-		lower(&counts)
+		lower(lock, &counts)
 		if s.locks.counts[lock] = counts; counts == (lockCounts{}) {
 			delete(s.locks.counts, lock)
 			released = append(released, lock)

@@ -68,7 +68,7 @@ func (s *Session) OpenCursor(ctx context.Context, statement *query.Statement) (_
 	if err := s.prepareCall(ctx, statement); err != nil {
 		return nil, err
 	}
-	c, transaction := &Cursor{session: s}, s.transaction
+	c, transaction, callContext := &Cursor{session: s}, s.transaction, ctx
 	if transaction == nil {
 		if c.independent, err = s.Database.Begin(ctx, service.TransactionOptions{ReadOnly: true}); err != nil {
 			return nil, err
@@ -87,7 +87,14 @@ func (s *Session) OpenCursor(ctx context.Context, statement *query.Statement) (_
 		}
 		s.effects.recordOutcome(c.Outcome)
 	})
-	if c.pullRow(); !c.HasColumns && c.err != nil {
+	if c.pullRow(); !c.HasColumns && NeedsLockAnswer(c.Outcome) && s.LockHolder != nil {
+		var results withheldRows
+		c.Outcome, c.err = s.answerLockCalls(callContext, statement, c.Outcome, &results)
+		c.Columns, c.HasColumns, c.bufferedRows = results.columns, results.hasColumns, results.encoded
+		s.effects.recordOutcome(c.Outcome)
+		c.recountRows()
+	}
+	if !c.HasColumns && c.err != nil {
 		c.Close()
 		return nil, c.err
 	}
@@ -127,8 +134,8 @@ func (c *Cursor) NextRow() (row []query.Value, hasRow bool, err error) {
 			return nil, false, err
 		}
 	case len(c.bufferedRows) > 0:
-		end := rowHeaderBytes + int(binary.BigEndian.Uint32(c.bufferedRows))
-		encoded, c.bufferedRows = c.bufferedRows[rowHeaderBytes:end], c.bufferedRows[end:]
+		c.row, c.bufferedRows = cutBufferedRow(c.row, c.bufferedRows)
+		return c.row, true, nil
 	default:
 		if row, hasRow = c.pullRow(); hasRow {
 			return row, true, nil
@@ -145,6 +152,13 @@ func appendBufferedRow(buffer []byte, row []query.Value) []byte {
 	buffer = query.AppendValues(binary.BigEndian.AppendUint32(buffer, 0), row)
 	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-rowHeaderBytes))
 	return buffer
+}
+
+// cutBufferedRow decodes the first row of buffer into row.
+func cutBufferedRow(row []query.Value, buffer []byte) (_ []query.Value, rest []byte) {
+	end := rowHeaderBytes + int(binary.BigEndian.Uint32(buffer))
+	reader := codec.NewReader(buffer[rowHeaderBytes:end])
+	return query.ReadValues(&reader, row), buffer[end:]
 }
 
 // Complete runs the statement to its end, keeps the unfetched rows in memory, and returns the statement's error.

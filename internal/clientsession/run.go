@@ -20,10 +20,12 @@ type RowWriter interface {
 type outcomeRecorder struct {
 	rows    RowWriter
 	outcome query.Outcome
+	// hasColumns lasts until the next call.
+	hasColumns bool
 }
 
 func (r *outcomeRecorder) BeginRows(columns []query.Column) error {
-	if r.rows == nil {
+	if r.hasColumns = true; r.rows == nil {
 		return nil
 	}
 	return r.rows.BeginRows(columns)
@@ -59,6 +61,11 @@ func (s *Session) Run(ctx context.Context, statement *query.Statement, rows RowW
 		return query.Outcome{}, err
 	}
 	outcome, err := s.sendStatement(ctx, statement, rows, statement.Analysis.MayWrite)
+	if NeedsLockAnswer(outcome) && s.LockHolder != nil {
+		if err = errLateLockCall; !s.recorder.hasColumns {
+			outcome, err = s.answerLockCalls(ctx, statement, outcome, rows)
+		}
+	}
 	if s.Policy.reportsCounters {
 		s.Counters.recordOutcome(&statement.Analysis, outcome, err)
 	}
@@ -111,7 +118,7 @@ func (s *Session) sendStatement(ctx context.Context, statement *query.Statement,
 		err = s.Database.Query(ctx, &s.request, &s.recorder)
 	}
 	outcome, hasCallFailed := s.recorder.outcome, err != nil
-	s.recorder, s.statement[0], s.request.Statements = outcomeRecorder{}, query.Statement{}, nil
+	s.recorder, s.statement[0], s.request.Statements = outcomeRecorder{hasColumns: s.recorder.hasColumns}, query.Statement{}, nil
 	if !hasCallFailed && outcome.Error != nil {
 		err = outcome.Error
 	}

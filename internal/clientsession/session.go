@@ -168,6 +168,9 @@ func (s *Session) Commit(ctx context.Context, idempotencyKey string) error {
 	}
 	defer s.Release()
 	s.BufferActiveCursor()
+	if idempotencyKey != "" && s.effects.hasDrawnValue { // If an earlier attempt has committed, its rows have other values.
+		s.DiscardSequenceValues()
+	}
 	return s.transaction.Commit(ctx, idempotencyKey)
 }
 
@@ -200,7 +203,7 @@ func (s *Session) End(isCommitted bool) {
 	}
 	s.status, s.failure, s.beginTime, s.Traits = StatusIdle, nil, time.Time{}, Traits{}
 	s.savepoints, s.key = savepoints{}, idempotencyKey{value: s.key.value[:0]}
-	s.effects.settingChanges = nil
+	s.effects.settingChanges, s.effects.hasDrawnValue = nil, false
 }
 
 // Fail applies PostgreSQL's rule for any error: an implicit transaction ends, and a block accepts only its end or

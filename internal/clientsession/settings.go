@@ -27,6 +27,8 @@ type effects struct {
 	settingChanges []query.SettingChange
 	// sequences has one value for each sequence, the most recent last. No rollback undoes them.
 	sequences []query.SequenceValue
+	// hasDrawnValue applies to the current transaction.
+	hasDrawnValue bool
 }
 
 func (e *effects) recordOutcome(outcome query.Outcome) {
@@ -41,7 +43,7 @@ func (e *effects) recordOutcome(outcome query.Outcome) {
 		if index >= 0 || len(e.sequences) == maxSequenceCount {
 			e.sequences = slices.Delete(e.sequences, max(index, 0), max(index, 0)+1)
 		}
-		e.sequences = append(e.sequences, drawn)
+		e.sequences, e.hasDrawnValue = append(e.sequences, drawn), true
 	}
 }
 

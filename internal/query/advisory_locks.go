@@ -54,3 +54,23 @@ func readLockAnswers(reader *codec.Reader) (answers []LockAnswer) {
 	}
 	return answers
 }
+
+func appendLockEffects(buffer []byte, effects *Effects) []byte {
+	if buffer = codec.AppendBool(buffer, effects.LockRequest != nil); effects.LockRequest != nil {
+		buffer = appendLockCall(buffer, *effects.LockRequest)
+	}
+	buffer = codec.AppendUint(buffer, uint64(len(effects.UsedLockAnswers)))
+	for _, isUsed := range effects.UsedLockAnswers {
+		buffer = codec.AppendBool(buffer, isUsed)
+	}
+	return buffer
+}
+
+func readLockEffects(reader *codec.Reader, effects *Effects) {
+	if reader.ReadBool() {
+		effects.LockRequest = new(readLockCall(reader))
+	}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		effects.UsedLockAnswers = append(effects.UsedLockAnswers, reader.ReadBool())
+	}
+}

@@ -8,6 +8,10 @@ type Effects struct {
 	SettingChanges []SettingChange
 	// Sequences holds the last value that the statement drew from each sequence, the most recent last.
 	Sequences []SequenceValue
+	// LockRequest, if set, is the call for whose answer the statement has failed.
+	LockRequest *LockCall
+	// UsedLockAnswers is empty, or has an element for each of Statement.LockAnswers.
+	UsedLockAnswers []bool
 }
 
 // Notice is a message that does not end its statement.

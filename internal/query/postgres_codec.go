@@ -13,7 +13,7 @@ func appendPostgresFields(buffer []byte, statement *Statement) []byte {
 	buffer = appendOIDs(codec.AppendString(buffer, statement.Settings.encoded), statement.ParameterTypes)
 	buffer = appendSequenceValues(codec.AppendUint(buffer, statement.SessionID), statement.Sequences)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, statement.TransactionTime), statement.StatementTime)
-	buffer = codec.AppendUint(buffer, statement.ColumnSignature)
+	buffer = appendLockAnswers(codec.AppendUint(buffer, statement.ColumnSignature), statement.LockAnswers)
 	var bits uint64
 	for index, flag := range listAnalysisFlags(&statement.Analysis) {
 		if *flag {
@@ -34,6 +34,7 @@ func readPostgresFields(reader *codec.Reader, statement *Statement) {
 	statement.SessionID = reader.ReadUint()
 	statement.Sequences = readSequenceValues(reader)
 	statement.TransactionTime, statement.StatementTime, statement.ColumnSignature = reader.ReadInt(), reader.ReadInt(), reader.ReadUint()
+	statement.LockAnswers = readLockAnswers(reader)
 	bits := reader.ReadUint()
 	for index, flag := range listAnalysisFlags(&statement.Analysis) {
 		*flag = bits&(1<<index) != 0
@@ -116,7 +117,7 @@ func appendCompletion(buffer []byte, outcome *Outcome) []byte {
 		buffer = codec.AppendString(codec.AppendString(buffer, change.Name), change.Value)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, change.IsLocal), change.IsReset)
 	}
-	return appendSequenceValues(buffer, effects.Sequences)
+	return appendLockEffects(appendSequenceValues(buffer, effects.Sequences), effects)
 }
 
 func readCompletion(reader *codec.Reader) (tag string, effects *Effects) {
@@ -141,5 +142,6 @@ func readCompletion(reader *codec.Reader) (tag string, effects *Effects) {
 		})
 	}
 	effects.Sequences = readSequenceValues(reader)
+	readLockEffects(reader, effects)
 	return tag, effects
 }

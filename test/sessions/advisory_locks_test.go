@@ -51,6 +51,29 @@ var lockSteps = []string{
 	"a CREATE FUNCTION add_item() RETURNS boolean LANGUAGE plpgsql AS " +
 		"'BEGIN INSERT INTO item VALUES (2); RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END' => ",
 	"a SELECT add_item() => true", "a BEGIN => ", "a SELECT add_item() => true", "a COMMIT => ", "b SELECT count(*) FROM item => 3",
+
+	// Calls inside queries and functions. A lock that only an earlier run of a statement has needed does not stay.
+	"a close", "b SELECT pg_advisory_unlock_all() => ", "a CREATE TABLE job AS SELECT generate_series(11, 14) AS id => ",
+	"a WITH t AS (SELECT set_config('lock_timeout', '1min', true) AS v) SELECT pg_advisory_lock(11) FROM t => ",
+	"b SELECT id FROM (SELECT id FROM job ORDER BY id OFFSET 0) AS sorted WHERE pg_try_advisory_lock(id) LIMIT 1 => 12",
+	"c SELECT count(*) FROM job WHERE pg_try_advisory_xact_lock(id) => 2", "a SELECT count(*) FILTER (WHERE pg_advisory_unlock(id)) FROM job => 1",
+	"a SELECT 1 FROM pg_advisory_lock(12) &", "b SELECT pg_advisory_unlock(12) AND NOT pg_advisory_unlock(12) => true", "a & => 1",
+	"a CREATE FUNCTION add_job() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_lock(12); INSERT INTO job SELECT max(id) + 1 FROM job; " +
+		"RETURN pg_advisory_unlock(12); EXCEPTION WHEN OTHERS THEN RETURN false; END' => ",
+	"b SELECT add_job() &", "a SELECT add_job() => true", "a SELECT pg_advisory_unlock_all() => ", "b & => true", "c SELECT max(id) FROM job => 16",
+	"c UPDATE job SET id = id WHERE pg_try_advisory_xact_lock(id) AND id = 12 RETURNING id => 12", "a SELECT bool_and(pg_try_advisory_xact_lock(id)) FROM job => true",
+	"a BEGIN => ", "a DECLARE jobs CURSOR FOR SELECT pg_try_advisory_xact_lock(id) FROM job => ", "a FETCH jobs => true",
+	"b SELECT pg_try_advisory_xact_lock(11) => false", "a COMMIT => ",
+
+	// A cycle through a row lock ends long before any timeout.
+	"b SET deadlock_timeout = '1min' => ", "a BEGIN => ", "a SELECT id FROM job WHERE id = 11 FOR UPDATE => 11", "b SELECT pg_advisory_lock(7) => ", "b DELETE FROM job WHERE id = 11 RETURNING id &",
+	"a SELECT pg_advisory_lock(7) => 40P01", "b & => 11", "a ROLLBACK => ",
+
+	// An error releases the row locks of its savepoint, and a deadlock ends only that.
+	"a BEGIN => ", "a SELECT id FROM job WHERE id = 12 FOR UPDATE => 12", "a SAVEPOINT \"S 1\" => ", "a DELETE FROM job WHERE id = 13 => ", "a SELECT 1 / 0 => 22012",
+	"b BEGIN => ", "b SELECT id FROM job WHERE id = 13 FOR UPDATE NOWAIT => 13", "a ROLLBACK TO \"S 1\" => ", "a DELETE FROM job WHERE id = 14 => ",
+	"b SELECT id FROM job WHERE id = 14 FOR UPDATE &", "a DELETE FROM job WHERE id = 13 => 40P01", "b & => 14", "b COMMIT => ",
+	"a ROLLBACK TO \"S 1\" => ", "b SELECT id FROM job WHERE id = 12 FOR UPDATE NOWAIT => 55P03", "a COMMIT => ",
 }
 
 func connectTo(t *testing.T, url, database string) *pgx.Conn {
@@ -226,8 +249,9 @@ func TestPausedHolderCannotWriteAfterLosingItsLock(t *testing.T) {
 	}
 	followers[0].Resume()
 	for range writers {
-		if <-results == nil {
-			t.Error("a write of a former holder has succeeded")
+		err := <-results
+		if failure, isAnswer := errors.AsType[*pgconn.PgError](err); err == nil || isAnswer && failure.Code != "55000" && failure.Code != "57P01" && failure.Code != "40003" {
+			t.Errorf("a write of a former holder returned %v, expected 55000, an unknown outcome or the end of the connection", err)
 		}
 	}
 	for _, writer := range writers {

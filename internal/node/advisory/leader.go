@@ -13,6 +13,7 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/service"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/rowlock"
 )
 
 // recordKey sorts after the keys of all other records, so that a change moves none of them.
@@ -157,6 +158,8 @@ func (t *termState) waitForGrant(ctx context.Context, queued *waiter) (err error
 	case <-queued.dequeued:
 		if queued.isGranted {
 			return nil
+		} else if queued.isDeadlocked {
+			return errDeadlock
 		}
 		err = replicator.ErrNotServing // A sender that still waits repeats its message.
 	case <-t.ended:
@@ -237,8 +240,17 @@ func (t *termState) beginWrite(holderID uint64) (endWrite func(), _ error) {
 // that an election undoes only delays the next holder until the next renewal.
 func (s *Service) expireGrants(ctx context.Context) {
 	if t, err := s.getTermState(); err == nil {
+		t.breakMixedDeadlocks(s.Machine.Database.RowLocks)
 		t.revokeExpiredGrants(timeutil.ReadMonotonicClock() - s.Lease)
 		_ = s.persistGrants(ctx, t) // The next call repeats it.
+	}
+}
+
+func (t *termState) breakMixedDeadlocks(rowLocks *rowlock.Table) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.table.waiting) > 0 {
+		t.table.breakMixedDeadlocks(rowLocks.ListSessionWaits())
 	}
 }
 

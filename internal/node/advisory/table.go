@@ -14,7 +14,7 @@ const maxGrantCount = 10000
 
 var (
 	errDeadlock = &query.Error{Class: query.ClassConflict, Code: "40P01", Message: "deadlock detected",
-		Details: query.Details{Detail: "Sessions wait for each other's advisory locks."}}
+		Details: query.Details{Detail: "Sessions wait for each other's locks."}}
 	errTooManyLocks = &query.Error{Class: query.ClassLimit, Code: "53200", Message: "the cluster has too many advisory locks"}
 )
 
@@ -27,9 +27,9 @@ type grant struct {
 
 type waiter struct {
 	grant
-	// dequeued is closed when the waiter leaves the queue. isGranted is then final.
-	dequeued  chan struct{}
-	isGranted bool
+	// dequeued is closed when the waiter leaves the queue. The other fields are then final.
+	dequeued                chan struct{}
+	isGranted, isDeadlocked bool
 }
 
 // lockState is the state of one key, in both modes.
@@ -131,7 +131,7 @@ func (t *table) acquire(requested grant, waits bool) (isGranted bool, _ *waiter,
 		return true, nil, nil
 	case !waits:
 		return false, nil, nil
-	case t.isWaitingFor(blockers, requested.holderID):
+	case len(t.heldLocks[requested.holderID]) > 0 && t.isWaitingFor(blockers, requested.holderID, nil): // The first test spares a search of the queue.
 		return false, nil, errDeadlock
 	}
 	queued := &waiter{grant: requested, dequeued: make(chan struct{})}
@@ -139,23 +139,46 @@ func (t *table) acquire(requested grant, waits bool) (isGranted bool, _ *waiter,
 	return false, queued, nil
 }
 
-// isWaitingFor reports whether any of holderIDs waits, directly or through others, for targetID.
-func (t *table) isWaitingFor(holderIDs []uint64, targetID uint64) bool {
-	if len(t.heldLocks[targetID]) == 0 { // That spares a search of the whole queue of a busy lock.
-		return false
-	}
+// isWaitingFor reports whether any of holderIDs waits, directly or through others, for targetID. rowWaits is a result of
+// rowlock.Table.ListSessionWaits.
+func (t *table) isWaitingFor(holderIDs []uint64, targetID uint64, rowWaits map[uint64][]uint64) bool {
 	for isVisited := map[uint64]bool{}; len(holderIDs) > 0; {
 		holderID := holderIDs[0]
 		if holderIDs = holderIDs[1:]; holderID == targetID {
 			return true
 		}
-		if blocked := t.waiting[holderID]; blocked != nil && !isVisited[holderID] {
-			state := t.locks[removeMode(blocked.lock)]
+		if !isVisited[holderID] {
 			isVisited[holderID] = true
-			holderIDs = append(holderIDs, state.listBlockers(&blocked.grant, state.waiters[:slices.Index(state.waiters, blocked)])...)
+			holderIDs = append(append(holderIDs, t.listWaitedHolders(holderID)...), rowWaits[holderID]...)
 		}
 	}
 	return false
+}
+
+// listWaitedHolders returns nil unless the holder waits for an advisory lock.
+func (t *table) listWaitedHolders(holderID uint64) []uint64 {
+	blocked := t.waiting[holderID]
+	if blocked == nil {
+		return nil
+	}
+	state := t.locks[removeMode(blocked.lock)]
+	return state.listBlockers(&blocked.grant, state.waiters[:slices.Index(state.waiters, blocked)])
+}
+
+// breakMixedDeadlocks fails a waiter in each cycle that includes a wait for a row. Some waiter of such a cycle holds that row.
+func (t *table) breakMixedDeadlocks(rowWaits map[uint64][]uint64) {
+	rowHolders := map[uint64]bool{}
+	for _, holderIDs := range rowWaits {
+		for _, holderID := range holderIDs {
+			rowHolders[holderID] = true
+		}
+	}
+	for holderID := range rowHolders {
+		if blocked := t.waiting[holderID]; blocked != nil && t.isWaitingFor(t.listWaitedHolders(holderID), holderID, rowWaits) {
+			blocked.isDeadlocked = true
+			t.removeWaiter(blocked)
+		}
+	}
 }
 
 // removeWaiter does nothing if removed has left the queue.

@@ -21,7 +21,7 @@ func checkTable(t *testing.T, seed uint64, locks *table) {
 		}
 		for index, queued := range state.waiters {
 			blockers := state.listBlockers(&queued.grant, state.waiters[:index])
-			if len(blockers) == 0 || locks.isWaitingFor(blockers, queued.holderID) {
+			if len(blockers) == 0 || locks.isWaitingFor(blockers, queued.holderID, nil) {
 				t.Fatalf("seed %d: holder %d waits for %v behind %v", seed, queued.holderID, queued.lock, blockers)
 			}
 		}

@@ -14,3 +14,6 @@ func (e *Executor) IsPrivateTable(name string) bool {
 	storage, err := strconv.ParseUint(strings.TrimPrefix(name, catalog.StoragePrefix), 10, 32)
 	return firstStorage != 0 && (name == catalog.SequenceTableName || err == nil && catalog.OID(storage) >= firstStorage)
 }
+
+// HasCatalog reports whether the next statement needs no query to load the definitions.
+func (e *Executor) HasCatalog() bool { return e.catalog != nil }

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"bytes"
-
 	"quorate/internal/query"
 )
 
@@ -127,13 +125,11 @@ func (s *Summary) addCall(name Token) {
 		name = Token{Kind: Word, Text: name.Text[1 : len(name.Text)-1]}
 	}
 	var buffer wordBuffer
-	switch word := buffer.fold(name); string(word) {
+	switch string(buffer.fold(name)) {
 	case "nextval", "setval", "pg_notify":
 		s.MayWrite = true
 	case "currval", "lastval":
 		s.ReadsSequenceState = true
-	default:
-		s.MayWrite = s.MayWrite || bytes.HasPrefix(word, []byte("pg_advisory_")) || bytes.HasPrefix(word, []byte("pg_try_advisory_"))
 	}
 }
 

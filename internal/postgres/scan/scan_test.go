@@ -59,7 +59,7 @@ func TestClassify(t *testing.T) {
 		{"(SELECT update, 'delete' FROM t) UNION SELECT (insert)", query.VerbSelect, ""},
 		{"SELECT * FROM t FOR NO KEY UPDATE", query.VerbSelect, "l"},
 		{`SELECT pg_catalog."nextval"('s'), lastval()`, query.VerbSelect, "wq"},
-		{"SELECT pg_try_advisory_lock(1)", query.VerbSelect, "w"},
+		{"SELECT pg_try_advisory_lock(1)", query.VerbSelect, ""},
 		{"SELECT 1 INTO t", query.VerbSelect, "ws"},
 		{"WITH a AS (INSERT INTO t VALUES (1) RETURNING *) SELECT * FROM a", query.VerbSelect, "wir"},
 		{"WITH a AS (SELECT 1) DELETE FROM t", query.VerbDelete, "wr"},

@@ -33,6 +33,11 @@ type batch struct {
 	isRolledBack bool
 	// isCommitFailure is that of query.Outcome.
 	isCommitFailure bool
+	// needsLockAnswer says that failure is due to a call of an advisory lock function.
+	needsLockAnswer bool
+	// outputLength and flushCount describe the output before the request.
+	outputLength int
+	flushCount   uint64
 }
 
 // runQueue runs the queue as the whole of a transaction. If that is not possible in one request, it
@@ -53,7 +58,7 @@ func (c *connection) runQueue() error {
 // runQueueAsRequest is the part of runQueue that follows queue.detachResponses.
 func (c *connection) runQueueAsRequest(statementTimeout time.Duration) error {
 	b := &c.batch
-	b.statementTimeout = statementTimeout
+	b.statementTimeout, b.outputLength, b.flushCount = statementTimeout, len(c.output.buffer), c.output.flushCount
 	defer b.clearRequest()
 	if err := c.authorizeUser(c.queue.hasWrite); err != nil {
 		c.discardQueue(0)
@@ -87,7 +92,7 @@ func (b *batch) checkBatched(run *execution) error {
 func (b *batch) clearRequest() {
 	b.request = query.Request{Statements: resetSlice(b.request.Statements, maxRetainedCount)}
 	b.values = resetSlice(b.values, maxRetainedCount)
-	b.failure, b.isRolledBack, b.isCommitFailure = nil, false, false
+	b.failure, b.isRolledBack, b.isCommitFailure, b.needsLockAnswer = nil, false, false, false
 	b.connection.planner = plan.Planner{}
 }
 
@@ -108,6 +113,10 @@ func (b *batch) sendRequest() error {
 // finishQueue empties the queue after a request that returned err.
 func (b *batch) finishQueue(err error) error {
 	c := b.connection
+	if b.needsLockAnswer && c.output.flushCount == b.flushCount {
+		c.output.buffer = c.output.buffer[:b.outputLength]
+		return c.runQueueInteractively()
+	}
 	if b.request.IdempotencyKey != "" {
 		c.session.RecordKeyCheck()
 	}
@@ -200,6 +209,7 @@ func (b *batch) EndStatement(outcome query.Outcome) error {
 	switch {
 	case outcome.Error != nil:
 		b.failure, b.isRolledBack, b.isCommitFailure = c.encoder.run.locateError(outcome.Error), true, outcome.IsCommitFailure
+		b.needsLockAnswer = clientsession.NeedsLockAnswer(outcome)
 	case isEncoding:
 		c.encoder.appendCompletion(outcome)
 		c.queue.restoreResponses(&c.output, b.index)

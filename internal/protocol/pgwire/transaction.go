@@ -182,7 +182,7 @@ func (c *connection) reportError(err error) error {
 		return failure
 	}
 	if c.settings.IsPostgres() {
-		failure = explainAdvisoryCall(c.rewordCancellation(failure))
+		failure = c.explainLockLoss(c.rewordCancellation(failure))
 	} else if query.IsSchemaChanged(err) {
 		c.server.plans.ForgetSchema()
 	}

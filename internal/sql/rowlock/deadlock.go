@@ -22,11 +22,7 @@ func (t *Table) findCycleLocked(owner, requester *Owner, path []*waiter) []*wait
 		return nil
 	}
 	owner.searchNumber, path = t.searchCount, append(path, owner.waiting)
-	holders := owner.waiting.lock.sharers
-	if holder := owner.waiting.lock.holder; holder != nil {
-		holders = []*Owner{holder}
-	}
-	for _, holder := range holders {
+	for _, holder := range owner.waiting.lock.listHolders() {
 		switch holder {
 		case owner: // It waits for an upgrade.
 		case requester:
@@ -73,4 +69,28 @@ func (t *Table) breakCycleLocked(cycle []*waiter) (isBroken bool) {
 		return false
 	}
 	return true
+}
+
+// ListSessionWaits returns, by Owner.SessionID, the sessions whose locks each waiting session needs.
+func (t *Table) ListSessionWaits() map[uint64][]uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	waits := map[uint64][]uint64{}
+	for queued := range t.contention.startTimes {
+		if sessionID := queued.owner.SessionID; sessionID != 0 && !queued.isAnswered {
+			for _, holder := range queued.lock.listHolders() {
+				if holder != queued.owner {
+					waits[sessionID] = append(waits[sessionID], holder.SessionID)
+				}
+			}
+		}
+	}
+	return waits
+}
+
+func (l *lock) listHolders() []*Owner {
+	if l.holder != nil {
+		return []*Owner{l.holder}
+	}
+	return l.sharers
 }

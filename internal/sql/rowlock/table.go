@@ -41,6 +41,8 @@ type Owner struct {
 	Timeout time.Duration
 	// IgnoresRevocableLocks affects only Table.AdmitChanges.
 	IgnoresRevocableLocks bool
+	// SessionID, unless it is 0, identifies the client, which may also have advisory locks. It is set before the first request.
+	SessionID uint64
 	// IsRelocking is set while a transaction takes the locks that it had under an earlier leader.
 	IsRelocking bool
 	// keys lists the locks that were granted, including revoked ones.

@@ -13,12 +13,16 @@ import (
 // With Session.IsLocked a statement waits for nothing. It lists all the locks that it needs in Session.ChangedRows,
 // and its caller takes or checks them before it reveals the result.
 
+const maxConflictingRowCount = rowlock.MaxOwnerLockCount / 4
+
 // lockCollection is what the statements since ClearChangedRows have found besides the locks themselves.
 type lockCollection struct {
 	lastTable *rowchange.Table
 	// firstRowValues holds the locks of the unique values of the first changed row. It needs StartChangeLog.
 	firstRowValues  []rowlock.Key
 	conflictingRows []rowlock.Request
+	// freedValues holds the locks of the unique values that rows have given up.
+	freedValues []rowlock.Key
 	// skippingQuery is set while a query with SKIP LOCKED runs.
 	skippingQuery *lockingState
 	policy        WaitPolicy
@@ -35,8 +39,8 @@ func (s *Session) GetWaitPolicy() WaitPolicy { return s.locks.policy }
 // GetFirstRowValues returns the locks of the unique values of the first logged row, if it was updated.
 func (s *Session) GetFirstRowValues() []rowlock.Key { return s.locks.firstRowValues }
 
-// GetConflictingRows returns the locks for which ON CONFLICT DO NOTHING must wait, without keeping them. It needs
-// StartChangeLog. Otherwise they are part of ChangedRows.
+// GetConflictingRows returns the locks for which a violation or ON CONFLICT DO NOTHING must wait, without keeping them. On the
+// writer, those of the latter are part of ChangedRows.
 func (s *Session) GetConflictingRows() []rowlock.Request { return s.locks.conflictingRows }
 
 // GetTableLocks returns the locks of LOCK TABLE and of schema changes since ClearChangedRows.
@@ -93,7 +97,14 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 	addExclusive := func(key rowlock.Key) { s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeExclusive}) }
 	hasFreedValue := false
 	err := cmp.Or(
-		s.Changes.VisitUniqueValues(change, rowchange.Old, true, func(key rowlock.Key) { addExclusive(key); hasFreedValue = true }),
+		s.Changes.VisitUniqueValues(change, rowchange.Old, true, func(key rowlock.Key) {
+			addExclusive(key)
+			addExclusive(getFreedValueKey(key))
+			if hasFreedValue = true; len(s.locks.freedValues) < maxConflictingRowCount {
+				s.locks.freedValues = append(s.locks.freedValues, key)
+			}
+		}),
+		s.Changes.VisitFormerParentValues(change, func(key rowlock.Key) { addShared(getFormerParentKey(key)) }),
 		s.Changes.VisitUniqueValues(change, rowchange.New, true, addExclusive),
 		s.Changes.VisitParentValues(change, addShared))
 	if hasFreedValue {
@@ -121,8 +132,8 @@ func (s *Session) testLock(arguments []query.Value) (isLocked bool) {
 		rowKey := rowchange.ExtendRowKey(hashTableName(codec.AliasString(arguments[0].Bytes())), arguments[1])
 		if request := (rowlock.Request{Key: getFreedValuesKey(rowKey), Mode: rowlock.ModeShared}); !s.isLoggingChanges() {
 			s.ChangedRows.AddOther(request)
-		} else if len(s.locks.conflictingRows) < rowlock.MaxOwnerLockCount/4 {
-			s.locks.conflictingRows = append(s.locks.conflictingRows, request)
+		} else {
+			s.addConflictingRow(request)
 		}
 	}
 	return false

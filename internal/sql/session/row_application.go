@@ -58,6 +58,13 @@ func (s *Session) isLoggingChanges() bool {
 	return s.mode == ModeSpeculative && s.changeLog != nil && s.changeLog.IsRecording()
 }
 
+// LoadDefinitions precedes the tracked run of source, so that its reads include only its own. An error recurs in that run.
+func (s *Session) LoadDefinitions(source *query.Statement) {
+	if source.IsPostgres() && !s.getExecutor().HasCatalog() {
+		_, _ = s.DescribeStatement(source)
+	}
+}
+
 // ChangeLog is nil before StartChangeLog.
 func (s *Session) ChangeLog() *rowchange.Log { return s.changeLog }
 

@@ -119,6 +119,8 @@ type programFacts struct {
 	address int32
 	shape   Shape
 	tables  []TableRead
+	// usesRows says that the program opens a b-tree other than that of the schema.
+	usesRows bool
 }
 
 // cursorUse is what a program does with one cursor on the database file.
@@ -206,7 +208,7 @@ func (f *programFacts) addCursor(cursor cursorUse) {
 	case !cursor.isWritten && (cursor.isSearched || !cursor.isClosed): // SQLite closes only the cursor of a foreign key's check.
 		f.shape |= ShapeReadsOtherRows
 	}
-	if cursor.isTable {
+	if f.usesRows = f.usesRows || cursor.Root != 0; cursor.isTable {
 		f.tables = addTableRead(f.tables, cursor.TableRead)
 	}
 }

@@ -88,6 +88,8 @@ func (s *Statement) recordProgram() {
 	if t.Shape |= s.facts.shape & ShapeHasHiddenInput; !s.isInternal {
 		t.Shape |= s.facts.shape
 		t.ProgramCount++
+	} else if s.facts.usesRows { // It may be the query of a function.
+		t.Shape |= ShapeReadsOtherRows
 	}
 }
 

@@ -163,3 +163,17 @@ func TestTransactionWithManyRowsLocksTheirTable(t *testing.T) {
 	}
 	requireEqual(t, slices.Equal(waits, []bool{true, true, false}), true)
 }
+
+func TestFunctionInAWriteSeesLaterCommits(t *testing.T) {
+	t.Parallel()
+	for _, sql := range []string{"INSERT INTO total VALUES (2, get_rate())", "UPDATE total SET amount = amount + get_rate() WHERE id = 1", "UPDATE total SET amount = get_rate() WHERE id = 1"} {
+		run, transaction := newShop(t, "CREATE TABLE rate (amount integer)", "INSERT INTO rate VALUES (1)", "CREATE TABLE total (id integer PRIMARY KEY, amount integer)",
+			"INSERT INTO total VALUES (1, 0)", "CREATE FUNCTION get_rate() RETURNS integer STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT amount FROM rate); END'")
+		run.mustRun(transaction, "INSERT INTO total VALUES (3, 0)")
+		run.mustRun(nil, "UPDATE rate SET amount = 2")
+		run.mustRun(transaction, sql)
+		run.mustRun(nil, "UPDATE rate SET amount = 3")
+		transaction.mustCommit()
+		run.requireValue(nil, "SELECT sum(amount) FROM total", 2)
+	}
+}

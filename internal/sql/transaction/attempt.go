@@ -117,6 +117,7 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 	// Most statements are not logged, so only a random ordinal gives each its own random values.
 	environment, counters, violationCount, wasSuspendable := t.newEnvironment(statement), s.Counters(), s.CountDeferredViolations(), s.CanSuspend()
 	environment.Ordinal = 1<<62 | rand.IntN(1<<62)
+	s.LoadDefinitions(statement)
 	s.ClearChangedRows()
 	s.Locker, s.IsLocked, s.RecordsValueKeys = nil, r.isLocked, true
 	if s.StartChangeLog(maxBufferedChangeBytes); r.changesSchema {

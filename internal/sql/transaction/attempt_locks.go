@@ -83,8 +83,8 @@ func (t *Transaction) selectRowLocks(run *attempt, isRepeated bool) {
 		len(t.readCommitted.sequenceValues) == 0 && !isRepeated:
 		run.isCoveredByLocks, observed.Repetition = true, writer.RepeatIncrement
 		rowMode, values = rowlock.ModeCommutative, s.GetFirstRowValues()
-	default:
-		run.isCoveredByLocks = reads.Shape&sqlite.ShapeHasLoop == 0 && reads.ProgramCount == 1
+	default: // Only a confirmed leader may reveal a row.
+		run.isCoveredByLocks = reads.Shape&sqlite.ShapeHasLoop == 0 && reads.ProgramCount == 1 && t.connection.digester.RowCount() == 0
 	}
 	observed.Locks = make([]rowlock.Request, 0, len(rows.Keys)+len(values)+len(rows.Others))
 	for _, key := range rows.Keys { // upgradeIncrementsLocked expects the row of an increment first.

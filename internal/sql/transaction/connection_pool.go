@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/session"
@@ -19,8 +20,6 @@ const (
 	minIdleConnections    = 32
 	idleConnectionTimeout = 10 * time.Second
 	trimInterval          = time.Second
-	// maxSchemaSearchCount is the number of idle connections in which acquire looks for a schema.
-	maxSchemaSearchCount = 16
 	// A retained connection needs its own copy of the schema, so only small schemas have any.
 	retainedConnectionsPerProcessor, maxRetainedTableCount = 8, 128
 )
@@ -28,9 +27,13 @@ const (
 // pooledConnection serves one transaction at a time, usually for one statement.
 type pooledConnection struct {
 	*database.Connection
-	claims    *claims // They belong to the present transaction.
-	digester  writer.Digester
-	idleSince time.Time
+	claims   *claims // They belong to the present transaction.
+	digester writer.Digester
+	// idleSince is the monotonic time of the last release. Whoever clears isIdle owns the connection.
+	idleSince atomic.Int64
+	isIdle    atomic.Bool
+	// isListed says that connectionPool.listed has it. connectionPool.mutex guards its changes.
+	isListed bool
 	// holdsOpenPermit is set from its creation until its first transaction has attached it.
 	holdsOpenPermit bool
 	// isRetained says that connectionPool.retainedCount includes it.
@@ -47,8 +50,12 @@ type connectionPool struct {
 	released      chan *pooledConnection
 	retainedCount atomic.Int64
 
+	// recent holds hints, so that a processor gets the connection that is in its cache. They may be in use.
+	recent      sync.Pool
+	waiterCount atomic.Int32
+
 	mutex           sync.Mutex
-	idle            []*pooledConnection // The longest idle comes first.
+	listed          []*pooledConnection // The idle ones, and those that have been idle.
 	isTrimScheduled bool
 }
 
@@ -56,20 +63,37 @@ func newConnectionPool(source *database.Database) *connectionPool {
 	return &connectionPool{database: source, openPermits: make(chan struct{}, max(scheduler.GetProcessorCount()/4, 1)), released: make(chan *pooledConnection)}
 }
 
-// popIdle prefers a connection that has loaded schemaVersion, and otherwise takes one whose schema is the least used.
+// popIdle prefers a connection that has loaded schemaVersion, and among those the oldest, so that the others can expire.
 func (p *connectionPool) popIdle(schemaVersion uint64) *pooledConnection {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.idle) == 0 {
-		return nil
+	var outdated *pooledConnection
+	isSuitable := func(connection *pooledConnection) bool {
+		if !connection.isIdle.Load() || !connection.isIdle.CompareAndSwap(true, false) {
+			return false
+		}
+		if connection.State.SchemaVersion() == schemaVersion {
+			return true
+		}
+		if outdated == nil {
+			outdated = connection
+		} else {
+			p.makeIdle(connection)
+		}
+		return false
 	}
-	index := len(p.idle) - 1
-	for index > max(len(p.idle)-maxSchemaSearchCount, 0) && p.idle[index].State.SchemaVersion() != schemaVersion {
-		index--
+	found, _ := p.recent.Get().(*pooledConnection)
+	if found == nil || !isSuitable(found) {
+		p.mutex.Lock()
+		if index := slices.IndexFunc(p.listed, isSuitable); index >= 0 {
+			found = p.listed[index]
+		} else {
+			found, outdated = outdated, nil
+		}
+		p.mutex.Unlock()
 	}
-	connection := p.idle[index]
-	p.idle = slices.Delete(p.idle, index, index+1)
-	return connection
+	if outdated != nil {
+		p.makeIdle(outdated)
+	}
+	return found
 }
 
 // acquire returns an idle or released connection, or a new one if a permit becomes available first. A burst of
@@ -79,6 +103,8 @@ func (p *connectionPool) acquire(ctx context.Context, schemaVersion uint64) (*po
 	if connection := p.popIdle(schemaVersion); connection != nil {
 		return connection, nil
 	}
+	p.waiterCount.Add(1)
+	defer p.waiterCount.Add(-1)
 	select {
 	case <-ctx.Done():
 		return nil, database.NewCanceledError(ctx.Err())
@@ -131,25 +157,40 @@ func (p *connectionPool) release(connection *pooledConnection) {
 		connection.isRetained = false
 		p.retainedCount.Add(-1)
 	}
-	connection.claims, connection.idleSince = nil, time.Now()
-	if connection.Session != nil {
+	if connection.claims = nil; connection.Session != nil {
 		connection.Session.Locker, connection.Session.IsLocked = nil, nil
 	}
+	if p.waiterCount.Load() > 0 {
+		select {
+		case p.released <- connection:
+			return
+		default:
+		}
+	}
+	if !connection.isListed || p.database.SessionMemory.IsScarce() {
+		p.listConnection(connection)
+	}
+	connection.idleSince.Store(int64(timeutil.ReadMonotonicClock()))
+	p.makeIdle(connection)
+	p.recent.Put(connection)
+}
+
+// listConnection closes the session of connection if memory is scarce and enough others exist.
+func (p *connectionPool) listConnection(connection *pooledConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.database.IsClosed() {
-		connection.Close()
-		return
+	if !connection.isListed {
+		connection.isListed, p.listed = true, append(p.listed, connection)
 	}
-	select {
-	case p.released <- connection:
-	default:
-		if p.database.SessionMemory.IsScarce() && len(p.idle) >= cap(p.openPermits) {
-			connection.Close()
-			return
-		}
-		p.idle = append(p.idle, connection)
-		p.scheduleTrimLocked()
+	if p.database.SessionMemory.IsScarce() && slices.Index(p.listed, connection) >= cap(p.openPermits) {
+		connection.Close()
+	}
+	p.scheduleTrimLocked()
+}
+
+func (p *connectionPool) makeIdle(connection *pooledConnection) {
+	if connection.isIdle.Store(true); p.database.IsClosed() && connection.isIdle.CompareAndSwap(true, false) {
+		connection.Close()
 	}
 }
 
@@ -163,21 +204,35 @@ func (p *connectionPool) getMinIdleCount() int {
 }
 
 func (p *connectionPool) scheduleTrimLocked() {
-	if !p.isTrimScheduled && len(p.idle) > p.getMinIdleCount() {
+	if !p.isTrimScheduled && len(p.listed) > p.getMinIdleCount() {
 		p.isTrimScheduled = true
 		time.AfterFunc(trimInterval, p.trimIdleConnections)
 	}
 }
 
 func (p *connectionPool) trimIdleConnections() {
+	now, isScarce := timeutil.ReadMonotonicClock(), p.database.SessionMemory.IsScarce()
+	p.closeIdleConnections(p.getMinIdleCount(), func(connection *pooledConnection) bool {
+		return isScarce || now-time.Duration(connection.idleSince.Load()) > idleConnectionTimeout
+	})
 	p.mutex.Lock()
-	count, isScarce := 0, p.database.SessionMemory.IsScarce()
-	for count < len(p.idle)-p.getMinIdleCount() && (isScarce || time.Since(p.idle[count].idleSince) > idleConnectionTimeout) {
-		count++
-	}
-	expired := slices.Clone(p.idle[:count])
-	p.idle, p.isTrimScheduled = slices.Delete(p.idle, 0, count), false
+	defer p.mutex.Unlock()
+	p.isTrimScheduled = false
 	p.scheduleTrimLocked()
+}
+
+// closeIdleConnections leaves at least minCount connections.
+func (p *connectionPool) closeIdleConnections(minCount int, isExpired func(*pooledConnection) bool) {
+	var expired []*pooledConnection
+	p.mutex.Lock()
+	excessCount := len(p.listed) - minCount
+	p.listed = slices.DeleteFunc(p.listed, func(connection *pooledConnection) bool {
+		isRemoved := len(expired) < excessCount && isExpired(connection) && connection.isIdle.CompareAndSwap(true, false)
+		if isRemoved {
+			expired = append(expired, connection)
+		}
+		return isRemoved
+	})
 	p.mutex.Unlock()
 	for _, connection := range expired {
 		connection.Close()
@@ -186,10 +241,5 @@ func (p *connectionPool) trimIdleConnections() {
 
 // close closes the idle connections. The database must already be closed.
 func (p *connectionPool) close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, connection := range p.idle {
-		connection.Close()
-	}
-	p.idle = nil
+	p.closeIdleConnections(0, func(*pooledConnection) bool { return true })
 }

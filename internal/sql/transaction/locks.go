@@ -64,6 +64,13 @@ type pendingRequest struct {
 	queryIndex int
 }
 
+// setSessionID writes only before the first lock of a session's statement, when no other goroutine knows the owner.
+func (c *claims) setSessionID(statement *query.Statement) {
+	if c.owner.SessionID == 0 && statement.SessionID != 0 && !c.hasExclusiveLocks {
+		c.owner.SessionID = statement.SessionID
+	}
+}
+
 func (c *claims) setVersion(sequence uint64) {
 	c.versionSequence = sequence
 	c.rowids.SetVersion(sequence)

@@ -95,6 +95,9 @@ func (t *Transaction) importLog(encoded string) (imported importedLog, err error
 		t.claims.rowids = reserved
 	}
 	imported.encodedBytes, imported.areLocksKept = len(encoded), t.takeKeptLocks()
+	for index := range t.log.Request.Statements {
+		t.claims.setSessionID(&t.log.Request.Statements[index])
+	}
 	if !t.options.ReadOnly {
 		t.claims.owner.IsRelocking = true
 		t.deferredQueries = findQueriesWithoutLocks(&t.log)

@@ -34,6 +34,7 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 		return err
 	}
 	defer t.unlockAfterCall()
+	t.claims.setSessionID(statement)
 	t.claims.owner.Timeout, t.claims.skipsAdvisoryLocks = statement.LockTimeout, false
 	if t.options.Isolation == service.IsolationReadCommitted && statement.LockTimeout <= 0 {
 		t.claims.owner.Timeout = unlimitedLockTimeout

@@ -53,7 +53,7 @@ func (e *executor) runInGroup(next *write, unit *writeUnit) error {
 		return err
 	}
 	if failure != nil {
-		return e.handleGroupFailure(next, failure)
+		return e.handleGroupFailure(next, unit, failure)
 	}
 	e.recorder.recordOutcome(unit.outcome)
 	e.setResult(next, nil)
@@ -64,7 +64,7 @@ func (e *executor) runInGroup(next *write, unit *writeUnit) error {
 	return nil
 }
 
-func (e *executor) handleGroupFailure(next *write, failure *query.Error) error {
+func (e *executor) handleGroupFailure(next *write, unit *writeUnit, failure *query.Error) error {
 	wasFirst := len(e.group) == 0
 	isDeferred := e.deferWrite(failure)
 	e.discardGroup()
@@ -79,8 +79,9 @@ func (e *executor) handleGroupFailure(next *write, failure *query.Error) error {
 	case isRestartRequest(failure) || !next.command.isAtomic():
 		next.needsIsolation = true
 	default:
-		e.recorder.recordOutcome(query.Outcome{Error: failure})
-		return e.completeWrite(failure)
+		unit.setFailure(failure)
+		e.recorder.recordOutcome(unit.outcome)
+		return e.completeWrite(unit, failure)
 	}
 	return nil
 }

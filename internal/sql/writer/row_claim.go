@@ -34,6 +34,9 @@ func (w *Writer) newRowClaim(command *Command) *RowClaim {
 	if claim.blocked.locks.owner = command.LockOwner; command.LockOwner == nil {
 		claim.blocked.locks.owner = &claim.ownLocks
 	}
+	if statements := command.Request.Statements; len(statements) > 0 {
+		claim.ownLocks.SessionID = statements[0].SessionID
+	}
 	return claim
 }
 

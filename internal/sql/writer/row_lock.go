@@ -85,7 +85,14 @@ func (e *executor) runUnlessRowLocked(unit *writeUnit) error {
 		s.IsLocked = e.isLocked
 	}
 	e.RowFeed.startWrite(s)
-	if err := e.runStatements(unit); err != nil {
+	err := e.runStatements(unit)
+	if _, isSQLError := errors.AsType[*query.Error](err); err == nil || isSQLError && query.GetClass(err) == query.ClassSQL {
+		if index := slices.IndexFunc(s.GetConflictingRows(), e.isLocked); index >= 0 {
+			attempt.refusal = lockRefusal{blocker: new(s.GetConflictingRows()[index])}
+			return errRowLocked
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if s.ChangedRows.IsEmpty() || locks.AdmitChanges(attempt.owner, &s.ChangedRows, e.sealedSequence) {

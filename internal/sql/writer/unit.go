@@ -32,6 +32,14 @@ func (u *writeUnit) selectNextTransaction() bool {
 	return u.start < statementCount
 }
 
+// setFailure keeps the effects only if failure is that of the last statement.
+func (u *writeUnit) setFailure(failure *query.Error) {
+	if u.outcome.Error != failure {
+		u.outcome.Effects = nil
+	}
+	u.outcome = query.Outcome{Error: failure, IsCommitFailure: u.isCommitting, Effects: u.outcome.Effects}
+}
+
 // runAlone runs each transaction of next in its own transaction of SQLite.
 func (e *executor) runAlone(next *write, unit *writeUnit) error {
 	// A command cannot be sealed before its end, and only undoCommand reverts the part that has committed.
@@ -70,7 +78,7 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 			e.queue.reject(e.popWrite(), failure)
 			return nil
 		case failure != nil:
-			unit.outcome = query.Outcome{Error: failure, IsCommitFailure: unit.isCommitting}
+			unit.setFailure(failure)
 			if syntax.GetAnalysis(&unit.command.Request.Statements[unit.start]).ChangesRows {
 				unit.counters.Changes, unit.counters.HasChanges = 0, true
 			}
@@ -80,14 +88,17 @@ func (e *executor) runAlone(next *write, unit *writeUnit) error {
 	}
 	e.policy.ungroupedRunCount = max(e.policy.ungroupedRunCount-1, 0)
 	e.policy.journaledRunCount = max(e.policy.journaledRunCount-1, 0)
-	return e.completeWrite(failure)
+	return e.completeWrite(unit, failure)
 }
 
 // completeWrite moves e.taken[0], whose transactions have ended, to e.executed.
-func (e *executor) completeWrite(failure *query.Error) error {
+func (e *executor) completeWrite(unit *writeUnit, failure *query.Error) error {
 	completed := e.popWrite()
 	e.setResult(completed, failure)
 	e.executed = append(e.executed, completed)
+	if effects := unit.outcome.Effects; unit.command.isAtomic() && failure != nil && effects != nil && effects.LockRequest != nil { // Its client repeats it under the same key.
+		return nil
+	}
 	return e.storeKey(completed)
 }
 

@@ -114,9 +114,6 @@ func (c *readCommittedChecker) checkRead(index, stepIndex int) error {
 			c.graph.addEdge(writers[count-1], index, "write-read")
 		}
 	}
-	if (step.HoldsLock || ownElements != "") && !c.hasCommitted(index) { // It may have failed because it had lost its lock.
-		return nil
-	}
 	return c.checkFreshness(step, count)
 }
 

@@ -30,7 +30,7 @@ func TestCheckReadCommitted(t *testing.T) {
 		finalLists         map[int64]string
 	}{
 		{"non-repeatable read", "", transactions{end(Acknowledged, 30, read(1, 0, ""), read(1, 20, "a ")), end(Acknowledged, 10, add(1, 5, "a"))}, map[int64]string{1: "a "}},
-		{"lock of a failed transaction", "", transactions{end(NotExecuted, 30, add(1, 0, "a"), read(1, 20, "a ")), end(Acknowledged, 10, add(1, 5, "b"))}, map[int64]string{1: "b "}},
+		{"lock of a failed transaction", "", transactions{end(NotExecuted, 30, add(1, 0, "a"), read(1, 2, "a ")), end(Acknowledged, 10, add(1, 5, "b"))}, map[int64]string{1: "b "}},
 		{"stale statement", "stale read", transactions{end(NotExecuted, 30, read(2, 0, ""), read(1, 20, "")), end(Acknowledged, 10, add(1, 5, "a"))}, map[int64]string{1: "a "}},
 		{"read that goes back", "follows the read", transactions{end(Unknown, 5, add(1, 0, "a")), end(Acknowledged, 30, read(1, 10, "a "), read(1, 20, ""))}, map[int64]string{1: "a "}},
 		{"dirty read", "precedes the commit", transactions{end(Acknowledged, 30, add(1, 0, "a")), end(Acknowledged, 10, read(1, 5, "a "))}, map[int64]string{1: "a "}},

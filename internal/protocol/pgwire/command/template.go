@@ -53,9 +53,6 @@ func (t *Template) Initialize(parsed Command, textBytes int, declaredTypes []uin
 			t.DeclaredTypes[index] = uint32(datatype.Text)
 		}
 	}
-	if parsed.Kind == KindAdvisoryLock {
-		t.Description.Columns = []query.Column{parsed.Postgres.Lock.Column}
-	}
 	if parsed.Kind == KindShowAll {
 		t.Description.Columns = []query.Column{newColumn("name", datatype.Text), newColumn("setting", datatype.Text)}
 	}
