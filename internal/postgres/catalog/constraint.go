@@ -28,8 +28,8 @@ type Constraint struct {
 	IsNotValid bool        `json:"is_not_valid,omitempty"`
 	Check      *Expression `json:"check,omitempty"`
 	ForeignKey *ForeignKey `json:"foreign_key,omitempty"`
-	// Operators has the operator of an exclusion constraint for each key of its index.
-	Operators []string `json:"operators,omitempty"`
+	// IsNoInherit marks a check that the heirs of the table lack.
+	IsNoInherit bool `json:"is_no_inherit,omitempty"`
 	// IsInherited marks the copy of a constraint of the table's parent.
 	IsInherited bool   `json:"is_inherited,omitempty"`
 	Comment     string `json:"comment,omitempty"`
@@ -98,6 +98,10 @@ type Index struct {
 	Predicate       *Expression `json:"predicate,omitempty"`
 	IsUnique        bool        `json:"is_unique,omitempty"`
 	IsPrimary       bool        `json:"is_primary,omitempty"`
+	// Operators has the operator of an exclusion constraint for each key.
+	Operators []string `json:"operators,omitempty"`
+	// Parent is, for the index of a partition, the index of its table that stands in for it, or 0.
+	Parent OID `json:"parent,omitempty"`
 	// IsDeferrable says that SQLite permits duplicates in a unique index.
 	IsDeferrable bool `json:"is_deferrable,omitempty"`
 	// HasEqualNulls is NULLS NOT DISTINCT.
@@ -122,6 +126,9 @@ type IndexKey struct {
 // ListReferences returns the table of i and what its keys and its predicate use.
 func (i *Index) ListReferences() []Reference {
 	references := i.Predicate.appendReferences([]Reference{{OID: i.Table}})
+	if i.Parent != 0 {
+		references = append(references, Reference{OID: i.Parent})
+	}
 	for _, key := range i.Keys {
 		if references = key.Expression.appendReferences(references); key.Column != 0 {
 			references = append(references, Reference{OID: i.Table, Column: key.Column})

@@ -33,6 +33,8 @@ type Database struct {
 	// tablesByConstraint holds, sorted, the tables that have a constraint of each name. The slices are shared too.
 	tablesByConstraint map[string][]OID
 	schemaOIDs         []OID
+	// checkedTables holds, sorted, the tables for which Relation.HasCheckedConstraints is true.
+	checkedTables []OID
 	// temporarySchemas is keyed by Schema.SessionID.
 	temporarySchemas map[uint64]OID
 	// temporaryRoutines is set only by WithTemporaryRoutines.
@@ -109,7 +111,7 @@ func newDatabase(header Header) *Database {
 func (d *Database) clone() *Database {
 	return &Database{
 		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
-		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs,
+		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs, checkedTables: d.checkedTables,
 		routines:             maps.Clone(d.routines),
 		LinguisticCollations: d.LinguisticCollations, DefaultPrivileges: d.DefaultPrivileges, temporarySchemas: maps.Clone(d.temporarySchemas), dataTypes: &sync.Map{},
 	}
@@ -165,6 +167,9 @@ func (d *Database) updateLists(object Object, update func([]OID, OID) []OID) {
 			d.temporarySchemas[object.SessionID] = oid
 		}
 	case *Relation:
+		if object.HasCheckedConstraints() {
+			d.checkedTables = update(d.checkedTables, oid)
+		}
 		for _, constraint := range object.Constraints {
 			updateList(d.tablesByConstraint, constraint.Name, oid, update)
 		}
@@ -297,6 +302,9 @@ func (d *Database) ListTablesWithConstraint(name string) (tables []*Relation) {
 	}
 	return tables
 }
+
+// HasCheckedConstraints reports whether that is true for any table.
+func (d *Database) HasCheckedConstraints() bool { return len(d.checkedTables) > 0 }
 
 // ListUserObjects yields the objects that are not the system's, in no order.
 func (d *Database) ListUserObjects() iter.Seq[Object] { return maps.Values(d.objects) }

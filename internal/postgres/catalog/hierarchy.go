@@ -90,3 +90,24 @@ func (d *Database) FindInheritanceQuery(table *Relation) *Expression {
 	}
 	return &Expression{SQL: sql}
 }
+
+// GetStorageTable returns the table that has the rows of relation: the table of an index, and the parent of a partition.
+func (d *Database) GetStorageTable(relation *Relation) *Relation {
+	if relation.Index != nil {
+		relation = d.FindRelationByOID(relation.Index.Table)
+	}
+	if relation.Bound != nil {
+		return d.FindRelationByOID(relation.Parents[0])
+	}
+	return relation
+}
+
+// ListStoredIndexes is ListIndexes, but first lists the indexes of the partitions of table.
+func (d *Database) ListStoredIndexes(table *Relation) (indexes []*Relation) {
+	if table.Partitioning != nil {
+		for _, partition := range d.ListChildren(table.OID) {
+			indexes = append(indexes, d.ListIndexes(partition.OID)...)
+		}
+	}
+	return append(indexes, d.ListIndexes(table.OID)...)
+}

@@ -14,9 +14,6 @@ const (
 	FirstUserOID         OID = 16384
 )
 
-// CollationNames holds the collations, all of which order text by its bytes.
-var CollationNames = map[OID]string{100: "default", 950: "C", 951: "POSIX"}
-
 // AccessMethodOIDs holds pg_am.oid by name.
 var AccessMethodOIDs = map[string]OID{"heap": 2, "btree": 403, "hash": 405, "gist": 783, "gin": 2742, "brin": 3580, "spgist": 4000}
 

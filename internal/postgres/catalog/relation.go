@@ -52,6 +52,8 @@ type Relation struct {
 	// Materialization is the query of a materialized view, which has KindTable. IsUnpopulated is WITH NO DATA.
 	Materialization *Expression `json:"materialization,omitempty"`
 	IsUnpopulated   bool        `json:"is_unpopulated,omitempty"`
+	// UsesInvoker is security_invoker: the tables of a view need the privileges of the session instead of the owner.
+	UsesInvoker bool `json:"uses_invoker,omitempty"`
 	// CheckOption is empty, LOCAL or CASCADED. A partition has LOCAL.
 	CheckOption string `json:"check_option,omitempty"`
 	// Each of the next three fields is set for its kind only. A partition also has a Query.
@@ -144,6 +146,19 @@ func (r *Relation) GetVisibleKind() RelationKind {
 		return KindMaterializedView
 	}
 	return r.Kind
+}
+
+// GetDefiningQuery returns the query of a view or a materialized view, or nil.
+func (r *Relation) GetDefiningQuery() *Expression {
+	if r.Kind == KindView {
+		return r.Query
+	}
+	return r.Materialization
+}
+
+// HasCheckedConstraints reports whether Constraint.IsCheckedAfterStatement is true for any constraint of r.
+func (r *Relation) HasCheckedConstraints() bool {
+	return r.findConstraint((*Constraint).IsCheckedAfterStatement) != nil
 }
 
 // IsSystem reports whether r is part of the program.

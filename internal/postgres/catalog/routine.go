@@ -3,9 +3,6 @@ package catalog
 import (
 	"cmp"
 	"slices"
-	"strings"
-
-	"quorate/internal/postgres/scan"
 )
 
 // The languages of routines.
@@ -99,28 +96,6 @@ func (s Scope) ResolveRoutines(schemaName, name string) (routines []*Routine) {
 		}
 	}
 	return routines
-}
-
-// MayReadTable reports whether the body of routine, or of a routine that it names, has the name of table.
-func (d *Database) MayReadTable(routine *Routine, table *Relation) bool {
-	for pending, index := []*Routine{routine}, 0; index < len(pending); index++ {
-		scanner := scan.NewScanner(pending[index].Body)
-		for token := scanner.Next(); token.Kind != scan.End; token = scanner.Next() {
-			name := strings.ToLower(token.Text)
-			if token.Kind == scan.QuotedName {
-				name = strings.Trim(token.Text, `"`)
-			}
-			if name == table.Name {
-				return true
-			}
-			for _, callee := range d.routines[name] {
-				if !slices.Contains(pending, callee) {
-					pending = append(pending, callee)
-				}
-			}
-		}
-	}
-	return false
 }
 
 // indexRoutine follows the addition of object, and unindexRoutine its removal. The slices are shared between versions.

@@ -36,6 +36,7 @@ func getPass(action *ast.AlterTableCmd) int {
 
 func alterTable(c *change, statement *ast.AlterTableStmt) string {
 	if relation := findAlteredRelation(c, statement.Relation, statement.Objtype, statement.MissingOk); relation != nil {
+		c.work.skipsPartitions = !statement.Relation.Inh
 		actions := slices.Clone(statement.Cmds)
 		slices.SortStableFunc(actions, func(left, right *ast.Node) int {
 			return getPass(left.GetAlterTableCmd()) - getPass(right.GetAlterTableCmd())
@@ -63,14 +64,26 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		checkTablespace(action.Name)
 		return
 	case ast.AlterTableType_AT_SetRelOptions, ast.AlterTableType_AT_ResetRelOptions:
-		refuseIf(table.Kind == catalog.KindView, "an option of a view")
+		if table.Kind == catalog.KindView {
+			checkUpdatable(c, c.editRelation(table.OID, func(view *catalog.Relation) {
+				applyViewOptions(view, action.Def.GetList().GetItems(), action.Subtype == ast.AlterTableType_AT_ResetRelOptions)
+			}))
+			return
+		}
 		c.editRelation(table.OID, func(table *catalog.Relation) {
 			table.Options = applyStorageOptions(table.Options, action.Def.GetList().GetItems(), action.Subtype == ast.AlterTableType_AT_ResetRelOptions)
 		})
 		return
 	}
 	refuseIf(table.Kind == catalog.KindView && action.Subtype == ast.AlterTableType_AT_ColumnDefault, "a default of a view")
-	if table.Kind != catalog.KindTable {
+	if table.Index != nil && action.Subtype == ast.AlterTableType_AT_AttachPartition {
+		attachIndex(c, table, action.Def.GetPartitionCmd())
+		return
+	}
+	if table.Bound != nil && !checkPartitionAction(c, table, action) {
+		return
+	}
+	if table.GetVisibleKind() != catalog.KindTable {
 		fail(sqlstate.WrongObjectType, `ALTER action %s cannot be performed on relation "%s"`, name, table.Name)
 	}
 	switch action.Subtype {
@@ -82,6 +95,12 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		} else {
 			c.failOrSkip(action.MissingOk, sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, action.Name, table.Name)
 		}
+	case ast.AlterTableType_AT_AttachPartition:
+		attachPartition(c, table, action.Def.GetPartitionCmd())
+	case ast.AlterTableType_AT_DetachPartition:
+		detachPartition(c, table, action.Def.GetPartitionCmd())
+	case ast.AlterTableType_AT_AddInherit, ast.AlterTableType_AT_DropInherit:
+		changeInheritance(c, table, action.Def.GetRangeVar(), action.Subtype == ast.AlterTableType_AT_AddInherit)
 	case ast.AlterTableType_AT_AddConstraint:
 		addConstraint(c, table.OID, clause{Constraint: action.Def.GetConstraint()})
 	case ast.AlterTableType_AT_DropConstraint, ast.AlterTableType_AT_ValidateConstraint, ast.AlterTableType_AT_AlterConstraint:
@@ -119,6 +138,9 @@ func alterConstraint(c *change, table *catalog.Relation, action *ast.AlterTableC
 	case constraint == nil:
 		c.failOrSkip(action.MissingOk, sqlstate.UndefinedObject, `constraint "%s" of relation "%s" does not exist`, name, table.Name)
 	case action.Subtype == ast.AlterTableType_AT_DropConstraint:
+		if constraint.IsInherited {
+			fail(sqlstate.InvalidTableDefinition, `cannot drop inherited constraint "%s" of relation "%s"`, name, table.Name)
+		}
 		if constraint.Kind == catalog.ConstraintNotNull {
 			checkNullable(table, table.GetColumn(constraint.Columns[0]))
 		}
@@ -132,7 +154,7 @@ func alterConstraint(c *change, table *catalog.Relation, action *ast.AlterTableC
 			constraint := table.FindConstraint(name)
 			constraint.IsDeferrable, constraint.IsInitiallyDeferred = alteration.Deferrable, alteration.Initdeferred
 		})
-	case constraint.IsKey():
+	case constraint.OwnsIndex():
 		fail(sqlstate.WrongObjectType, `cannot validate constraint "%s" of relation "%s"`, name, table.Name)
 	case constraint.IsNotValid:
 		c.editRelation(table.OID, func(table *catalog.Relation) { table.FindConstraint(name).IsNotValid = false })

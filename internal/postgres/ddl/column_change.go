@@ -75,7 +75,7 @@ func convertColumn(c *change, table *catalog.Relation, column *catalog.Column, d
 	c.editRelation(oid, func(table *catalog.Relation) {
 		converted := table.GetColumn(number)
 		setColumnType(table, converted, to)
-		converted.Collation = resolveCollation(to.Type, definition.CollClause.GetCollname())
+		converted.Collation = resolveCollation(c, to.Type, definition.CollClause.GetCollname())
 		if number == table.RowidColumn && !isInteger(to.Type.OID) {
 			table.RowidColumn = 0
 			c.editRelation(table.FindPrimaryKey().Index, func(index *catalog.Relation) { index.Storage = c.editor.AllocateStorage() })
@@ -131,11 +131,14 @@ func analyzeConversion(c *change, table *catalog.Relation, column *catalog.Colum
 func checkConvertible(c *change, table *catalog.Relation, column *catalog.Column) {
 	reference := catalog.Reference{OID: table.OID, Column: column.Number}
 	for _, dependent := range c.Scope.ListDependents(table.OID) {
-		if view, isRelation := dependent.(*catalog.Relation); isRelation && view.Query != nil && slices.Contains(view.Query.References, reference) {
+		if view, isRelation := dependent.(*catalog.Relation); isRelation && view.GetDefiningQuery() != nil && slices.Contains(view.GetDefiningQuery().References, reference) {
 			checkError(query.NewSQLError(sqlstate.FeatureNotSupported, "cannot alter type of a column used by a view or rule").
 				WithDetail(`rule _RETURN on view %s depends on column "%s"`, c.Scope.FormatRelation(view), column.Name))
 		}
 	}
+	refuseIf(table.Partitioning != nil && slices.ContainsFunc(c.Scope.ListChildren(table.OID), func(partition *catalog.Relation) bool {
+		return hasOwnUse(c, partition, column.Number)
+	}), "changing the type of a column that a view, an index or a check of a partition uses")
 	for _, other := range table.ListColumns() {
 		if other.Generated != nil && slices.Contains(other.Generated.References, reference) {
 			checkError(query.NewSQLError(sqlstate.FeatureNotSupported, "cannot alter type of a column used by a generated column").

@@ -25,7 +25,7 @@ func addConstraint(c *change, oid catalog.OID, clause clause) {
 	case ast.ConstrType_CONSTR_FOREIGN:
 		addForeignKey(c, table, clause)
 	default:
-		refuse("an exclusion constraint")
+		addExclusion(c, table, clause)
 	}
 }
 
@@ -82,6 +82,7 @@ func addCheck(c *change, table *catalog.Relation, clause clause) {
 	check := c.storeExpression(c.coerceToBoolean(c.analyzeExpression(table, clause.RawExpr, clauseCheck), "CHECK"))
 	constraint := catalog.Constraint{
 		Name: clause.Conname, Kind: catalog.ConstraintCheck, Check: check, Columns: listUsedColumns(check, table.OID), IsNotValid: clause.SkipValidation,
+		IsNoInherit: clause.IsNoInherit,
 	}
 	if constraint.Name == "" && len(constraint.Columns) == 1 {
 		constraint.Name = c.chooseConstraintName(table, constraint.Columns, "check")
@@ -105,7 +106,7 @@ func addKey(c *change, table *catalog.Relation, clause clause) {
 	}
 	const missingFormat = `column "%s" named in key does not exist`
 	columns := listClauseColumns(table, clause, clause.Keys, missingFormat)
-	definition := &catalog.Index{Table: table.OID, Method: "btree", IsUnique: true, IsPrimary: isPrimary, HasEqualNulls: clause.NullsNotDistinct}
+	definition := &catalog.Index{Table: table.OID, Method: "btree", IsUnique: true, IsPrimary: isPrimary, HasEqualNulls: clause.NullsNotDistinct, IsDeferrable: clause.Deferrable}
 	clause.column = 0
 	definition.IncludedColumns = listClauseColumns(table, clause, clause.Including, missingFormat)
 	for index, number := range columns {
@@ -125,8 +126,7 @@ func addKey(c *change, table *catalog.Relation, clause clause) {
 	setDeferrability(c, table.OID, clause)
 }
 
-// setDeferrability applies to the last constraint of a table. SQLite still checks a key for each row, and package engine
-// refuses a duplicate that PostgreSQL might have tolerated.
+// setDeferrability applies to the last constraint of a table.
 func setDeferrability(c *change, oid catalog.OID, clause clause) {
 	if clause.Deferrable {
 		c.editRelation(oid, func(table *catalog.Relation) {
@@ -145,7 +145,8 @@ func addKeyIndex(c *change, name string, definition *catalog.Index, options []st
 	label := map[bool]string{false: "key", true: "pkey"}[definition.IsPrimary]
 	index := addIndex(c, name, definition, options, label, false)
 	first := c.getRelation(definition.Table).GetColumn(definition.Keys[0].Column)
-	if definition.IsPrimary && len(definition.Keys) == 1 && isInteger(first.Type) && first.Generated == nil {
+	if definition.IsPrimary && len(definition.Keys) == 1 && isInteger(first.Type) && first.Generated == nil && !definition.IsDeferrable &&
+		c.getRelation(definition.Table).Bound == nil {
 		c.editRelation(definition.Table, func(table *catalog.Relation) { table.RowidColumn = first.Number })
 		rewriteTable(c, definition.Table)
 		c.editRelation(index.OID, func(index *catalog.Relation) { index.Storage = 0 })
@@ -154,7 +155,7 @@ func addKeyIndex(c *change, name string, definition *catalog.Index, options []st
 }
 
 func storeKey(c *change, index *catalog.Relation) {
-	constraint := catalog.Constraint{Name: index.Name, Kind: catalog.ConstraintUnique, Index: index.OID}
+	constraint := catalog.Constraint{Name: index.Name, Kind: catalog.ConstraintUnique, Index: index.OID, IsInherited: index.Index.Parent != 0, IsDeferrable: index.Index.IsDeferrable}
 	for _, key := range index.Index.Keys {
 		if constraint.Columns = append(constraint.Columns, key.Column); index.Index.IsPrimary {
 			constraint.Kind = catalog.ConstraintPrimaryKey
@@ -179,6 +180,10 @@ func adoptIndex(c *change, table *catalog.Relation, clause clause, isPrimary boo
 		fail(sqlstate.ObjectNotInPrerequisiteState, `index "%s" does not belong to table "%s"`, index.Name, table.Name)
 	case table.FindIndexConstraint(index.OID) != nil:
 		fail(sqlstate.ObjectNotInPrerequisiteState, `index "%s" is already associated with a constraint`, index.Name)
+	case slices.ContainsFunc(index.Index.Keys, func(key catalog.IndexKey) bool {
+		return key.Column != 0 && slices.ContainsFunc(index.Index.Keys, func(other catalog.IndexKey) bool { return other.Column == key.Column && other.Name != key.Name })
+	}):
+		fail(sqlstate.DuplicateColumn, `a column appears twice in index "%s"`, index.Name)
 	case !isPlainUniqueIndex(index.Index) || slices.ContainsFunc(index.Index.Keys, func(key catalog.IndexKey) bool { return key.IsDescending || key.HasNullsFirst }):
 		fail(sqlstate.WrongObjectType, `"%s" is not a unique index of columns in their default order`, index.Name)
 	}
@@ -187,7 +192,12 @@ func adoptIndex(c *change, table *catalog.Relation, clause clause, isPrimary boo
 		checkRelationNameIsFree(c, index.Schema, name)
 		c.addNotice(sqlstate.SuccessfulCompletion, `ALTER TABLE / ADD CONSTRAINT USING INDEX will rename index "%s" to "%s"`, index.Name, name)
 	}
-	storeKey(c, c.editRelation(index.OID, func(index *catalog.Relation) { index.Name, index.Index.IsPrimary = name, isPrimary }))
+	storeKey(c, c.editRelation(index.OID, func(index *catalog.Relation) {
+		index.Name, index.Index.IsPrimary, index.Index.IsDeferrable = name, isPrimary, clause.Deferrable
+	}))
+	if clause.Deferrable {
+		rebuildIndex(c, c.getRelation(index.OID))
+	}
 }
 
 func addForeignKey(c *change, table *catalog.Relation, clause clause) {
@@ -195,7 +205,8 @@ func addForeignKey(c *change, table *catalog.Relation, clause clause) {
 	refuseIf(clause.FkWithPeriod || clause.PkWithPeriod, "a foreign key with PERIOD")
 	refuseIf(len(clause.FkDelSetCols) > 0, "a column list in ON DELETE")
 	parent := c.lookUpRelation(clause.Pktable, false)
-	if parent.Kind != catalog.KindTable {
+	refuseIf(parent.Bound != nil, "a foreign key that references a partition")
+	if parent.GetVisibleKind() != catalog.KindTable {
 		fail(sqlstate.WrongObjectType, `referenced relation "%s" is not a table`, parent.Name)
 	}
 	checkReferencedPersistence(c, table, parent)

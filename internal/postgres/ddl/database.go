@@ -98,7 +98,6 @@ func checkSchemaNameIsFree(c *change, name string, isSkipped bool) bool {
 }
 
 func createSchema(c *change, statement *ast.CreateSchemaStmt) string {
-	refuseIf(len(statement.SchemaElts) > 0, "CREATE SCHEMA with objects")
 	c.requirePrivilege(c.before, catalog.PrivilegeCreate)
 	header := catalog.Header{Name: statement.Schemaname}
 	if statement.Authrole != nil {
@@ -107,6 +106,33 @@ func createSchema(c *change, statement *ast.CreateSchemaStmt) string {
 	if checkSchemaNameIsFree(c, header.Name, statement.IfNotExists) {
 		header.OID = c.Scope.AllocateOID()
 		c.putObject(&catalog.Schema{Header: header})
+		createSchemaElements(c, header, statement.SchemaElts)
 	}
 	return "CREATE SCHEMA"
+}
+
+// createSchemaElements runs the statements inside CREATE SCHEMA in PostgreSQL's order.
+func createSchemaElements(c *change, schema catalog.Header, elements []*ast.Node) {
+	refuseIf(len(elements) > 0 && schema.OwnerRole != 0, "CREATE SCHEMA with both AUTHORIZATION and objects")
+	describe := func(node *ast.Node) (pass int, name *ast.RangeVar) {
+		names := []*ast.RangeVar{
+			node.GetCreateSeqStmt().GetSequence(), node.GetCreateStmt().GetRelation(), node.GetViewStmt().GetView(), node.GetIndexStmt().GetRelation(),
+			node.GetCreateTrigStmt().GetRelation(), {},
+		}
+		pass = slices.IndexFunc(names, func(name *ast.RangeVar) bool { return name != nil })
+		return pass, names[pass]
+	}
+	c.Scope.SearchPath, c.Scope.CreatesTemporary = append([]catalog.OID{schema.OID}, c.Scope.SearchPath...), false
+	for _, node := range slices.SortedStableFunc(slices.Values(elements), func(left, right *ast.Node) int {
+		leftPass, _ := describe(left)
+		rightPass, _ := describe(right)
+		return leftPass - rightPass
+	}) {
+		if _, name := describe(node); name.Relpersistence == persistenceTemporary {
+			fail(sqlstate.InvalidTableDefinition, "cannot create temporary relation in non-temporary schema")
+		} else if name.Schemaname != "" && name.Schemaname != schema.Name {
+			fail("42P15", "CREATE specifies a schema (%s) different from the one being created (%s)", name.Schemaname, schema.Name)
+		}
+		editCatalog(c, node)
+	}
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -109,6 +110,13 @@ func needsPlaceholder(table *catalog.Relation) bool {
 	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated == nil })
 }
 
+func getActionRank(constraint *catalog.Constraint) catalog.OID {
+	if constraint.ForeignKey == nil {
+		return math.MaxUint32
+	}
+	return constraint.OID
+}
+
 // formatTable omits the constraints other than the rowid unless hasConstraints is set.
 func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bool) string {
 	var elements []string
@@ -120,6 +128,13 @@ func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bo
 	}
 	// PostgreSQL evaluates checks in the order of their names.
 	constraints := slices.SortedFunc(slices.Values(table.Constraints), func(left, right catalog.Constraint) int { return strings.Compare(left.Name, right.Name) })
+	// It runs the actions of foreign keys in the order of their creation, and SQLite in the reverse of their order here.
+	slices.SortStableFunc(constraints, func(left, right catalog.Constraint) int {
+		return cmp.Compare(getActionRank(&right), getActionRank(&left))
+	})
+	if table.Partitioning != nil && hasConstraints {
+		elements = append(elements, w.listPartitionChecks(table)...)
+	}
 	for _, constraint := range constraints {
 		key := constraint.ForeignKey
 		switch {
@@ -160,9 +175,10 @@ func (w definitionWriter) formatKeys(index *catalog.Index) (keys []string) {
 
 func (w definitionWriter) formatIndex(index *catalog.Relation) string {
 	definition := index.Index
-	table, keys := w.database.FindRelationByOID(definition.Table), w.formatKeys(definition)
+	table, keys := w.database.GetStorageTable(index), w.formatKeys(definition)
+	isUnique := definition.IsUnique && !definition.IsDeferrable
 	for position, key := range definition.Keys {
-		if definition.HasEqualNulls && definition.IsUnique { // No query can search such an index.
+		if definition.HasEqualNulls && isUnique { // No query can search such an index.
 			keys[position] = fmt.Sprintf("%[1]s IS NULL, coalesce(%[1]s, 0) COLLATE %s", keys[position], w.database.GetType(key.Type).Collation)
 		}
 		if key.IsDescending {
@@ -170,19 +186,41 @@ func (w definitionWriter) formatIndex(index *catalog.Relation) string {
 		}
 	}
 	sql := "CREATE UNIQUE INDEX "
-	if !definition.IsUnique {
+	for position, operator := range slices.Backward(definition.Operators) {
+		if operator != "=" {
+			keys = slices.Delete(keys, position, position+1)
+		}
+	}
+	if !isUnique {
 		sql = "CREATE INDEX "
 		if len(definition.IncludedColumns) > 0 {
 			keys = append(keys, FormatColumns(definition.IncludedColumns))
 		}
 	}
 	sql += index.GetSource() + " ON " + table.GetSource() + " (" + strings.Join(keys, ", ") + ")"
-	if definition.Predicate != nil {
+	if w.isPartial(definition) {
 		sql += " WHERE " + w.formatPredicate(definition)
 	}
 	return sql
 }
 
+// isPartial is also true for the index of a partition.
+func (w definitionWriter) isPartial(index *catalog.Index) bool {
+	return index.Predicate != nil || w.database.FindRelationByOID(index.Table).Bound != nil
+}
+
 func (w definitionWriter) formatPredicate(index *catalog.Index) string {
-	return checkResult(lower.LowerSchemaPredicate(w.loadExpression(w.database.FindRelationByOID(index.Table), index.Predicate, ir.NewTyped(types.Bool))))
+	table, predicate := w.database.FindRelationByOID(index.Table), index.Predicate
+	if table.Bound != nil {
+		sql := FormatPartitionCondition(w.database, table)
+		if predicate != nil {
+			sql += " AND " + predicate.SQL
+		}
+		predicate = &catalog.Expression{SQL: sql}
+	}
+	return w.lowerPredicate(w.loadExpression(table, predicate, ir.NewTyped(types.Bool)))
+}
+
+func (definitionWriter) lowerPredicate(predicate ir.Expr) string {
+	return checkResult(lower.LowerSchemaPredicate(predicate))
 }

@@ -25,7 +25,7 @@ func createDomain(c *change, statement *ast.CreateDomainStmt) string {
 		fail(sqlstate.DatatypeMismatch, `"%s" is not a valid base type for a domain`, base.Type)
 	}
 	refuseIf(!base.Type.IsSupported() || base.Type.NeedsCatalog(), "a domain over type "+base.Type.SQLName)
-	refuseIf(resolveCollation(base.Type, statement.CollClause.GetCollname()) != 0, "COLLATE in a domain")
+	refuseIf(resolveCollation(c, base.Type, statement.CollClause.GetCollname()) != 0, "COLLATE in a domain")
 	domain := &catalog.UserType{
 		Header: catalog.Header{OID: c.Scope.AllocateOID(), Name: name.Relname, Schema: schema}, ArrayOID: c.Scope.AllocateOID(),
 		Domain: &catalog.Domain{Base: base.Type.OID, Modifier: base.Modifier},
@@ -101,7 +101,7 @@ func addDomainConstraint(c *change, domain *catalog.UserType, node *ast.Constrai
 func validateDomainConstraint(c *change, domain *catalog.UserType, constraint *catalog.Constraint) {
 	for _, dependent := range c.Scope.ListDependents(domain.OID) {
 		table, isRelation := dependent.(*catalog.Relation)
-		if !isRelation || table.Kind != catalog.KindTable {
+		if !isRelation || table.Kind != catalog.KindTable || table.Bound != nil {
 			continue
 		}
 		for _, column := range table.ListColumns() {

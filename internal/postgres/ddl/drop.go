@@ -70,7 +70,7 @@ func (r *removal) addDependents(dropped part) {
 	switch _, isSchema := object.(*catalog.Schema); {
 	case dropped.isDefault:
 	case dropped.constraint != 0:
-		if constraint := findConstraintByOID(object.(*catalog.Relation), dropped.constraint); constraint.IsKey() {
+		if constraint := findConstraintByOID(object.(*catalog.Relation), dropped.constraint); constraint.OwnsIndex() {
 			r.addPart(part{oid: constraint.Index}, part{})
 		}
 	case isSchema:
@@ -103,7 +103,7 @@ func (r *removal) addUses(user *catalog.Relation, dropped part, matches func(cat
 		if !slices.ContainsFunc(user.ListReferences(), matches) {
 			return
 		}
-		if user.Sequence != nil || user.Index != nil && user.Index.Table == dropped.oid {
+		if user.Sequence != nil || user.Index != nil && (user.Index.Table == dropped.oid || user.Index.Parent == dropped.oid) {
 			dropped = part{}
 		}
 		if r.addPart(part{oid: user.OID}, dropped); user.Index != nil {
@@ -112,6 +112,12 @@ func (r *removal) addUses(user *catalog.Relation, dropped part, matches func(cat
 			}
 		}
 		return
+	}
+	switch isChild := slices.Contains(user.Parents, dropped.oid); {
+	case isChild && user.Bound != nil: // A column of the parent is also one of the partition.
+		r.addPart(part{oid: user.OID, column: dropped.column}, part{})
+	case isChild && dropped.column == 0, isUsedBy(user.Materialization):
+		r.addPart(part{oid: user.OID}, dropped)
 	}
 	for _, column := range user.ListColumns() {
 		if matches(catalog.Reference{OID: column.Type}) || isUsedBy(column.Generated) {
@@ -143,7 +149,7 @@ func (c *change) describePart(described part) string {
 		return "type " + c.Scope.FormatType(object.OID, catalog.NoModifier)
 	}
 	relation := c.getRelation(described.oid)
-	description := catalog.KindNames[relation.Kind] + " " + c.Scope.FormatRelation(relation)
+	description := catalog.KindNames[relation.GetVisibleKind()] + " " + c.Scope.FormatRelation(relation)
 	switch {
 	case described.constraint != 0:
 		return "constraint " + findConstraintByOID(relation, described.constraint).Name + " on " + description
@@ -284,7 +290,9 @@ func findDroppedRelation(c *change, name *ast.RangeVar, kind catalog.RelationKin
 	}
 	relation := checkKind(c.lookUpRelation(name, false), kind)
 	var owner part
-	if relation.Index != nil {
+	if relation.Index != nil && relation.Index.Parent != 0 {
+		owner = part{oid: relation.Index.Parent}
+	} else if relation.Index != nil {
 		if constraint := c.getRelation(relation.Index.Table).FindIndexConstraint(relation.OID); constraint != nil {
 			owner = part{oid: relation.Index.Table, constraint: constraint.OID}
 		}

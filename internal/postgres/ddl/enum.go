@@ -57,6 +57,10 @@ func alterEnum(c *change, statement *ast.AlterEnumStmt) string {
 	case findLabel(enum, statement.NewVal) >= 0:
 		c.failOrSkip(statement.SkipIfNewValExists, sqlstate.DuplicateObject, `enum label "%s" already exists`, statement.NewVal)
 	case statement.OldVal != "":
+		refuseIf(slices.ContainsFunc(listUsers(c, enum), func(user catalog.Object) bool {
+			table, _ := user.(*catalog.Relation)
+			return table != nil && table.Partitioning != nil && getKeyColumn(table).Type == enum.OID
+		}), "renaming a label of the type of a partition key")
 		enum.Labels[resolveLabel(enum, statement.OldVal)].Name = statement.NewVal
 		c.putObject(enum)
 		reprintDefinitions(c, listUsers(c, enum))

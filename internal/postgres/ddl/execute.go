@@ -55,6 +55,8 @@ type Result struct {
 	SettingChanges []query.SettingChange
 	// Insert, if set, fills the table of CREATE TABLE AS. The caller must run it next.
 	Insert *ast.Node
+	// InsertTarget is its table. InsertOwner is 0, or for a stored query the role as which it runs.
+	InsertTarget, InsertOwner catalog.OID
 }
 
 // change is the state of one statement.
@@ -87,7 +89,9 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 		}
 		c.Scope.Database = c.editor.EditDatabase(c.before.OID)
 		c.Storage.UseDatabase(c.Scope.Database)
-		if c.result.Tag = editCatalog(c, node); c.Scope.TemporarySchema != 0 {
+		c.result.Tag = editCatalog(c, node)
+		refreshPartitions(c)
+		if checkInheritance(c); c.Scope.TemporarySchema != 0 {
 			c.reportTemporarySchema()
 		}
 	}
@@ -165,6 +169,8 @@ func editCatalog(c *change, node *ast.Node) string {
 	case *ast.Node_NotifyStmt: // It needs the tables that the first change creates.
 		c.hasChanges = true
 		return "NOTIFY"
+	case *ast.Node_RefreshMatViewStmt:
+		return refreshMaterializedView(c, statement.RefreshMatViewStmt)
 	case *ast.Node_CommentStmt:
 		return setComment(c, statement.CommentStmt)
 	case *ast.Node_DropStmt:

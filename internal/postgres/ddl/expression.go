@@ -139,14 +139,18 @@ func reprintDefinitions(c *change, objects []catalog.Object) {
 		current := c.getRelation(object.GetHeader().OID)
 		if current == nil {
 			continue
+		} else if current.Partitioning != nil { // The queries of its partitions name it.
+			c.changedOIDs[current.OID] = true
 		}
-		relation, hasText := current.Clone(), current.Query != nil
+		relation, hasText := current.Clone(), current.GetDefiningQuery() != nil
 		mapExpressions(relation, func(table catalog.OID, stored *catalog.Expression) *catalog.Expression {
 			hasText = true
 			return c.storeExpression(c.loadExpression(c.before, c.before.FindRelationByOID(table), stored))
 		})
-		if relation.Query != nil {
+		if relation.Kind == catalog.KindView {
 			relation.Query = storeQuery(c, relation, checkResult(LoadView(c.before, c.Values, relation)).Query)
+		} else if relation.Materialization != nil {
+			relation.Materialization = storeQuery(c, relation, checkResult(LoadView(c.before, c.Values, relation)).Query)
 		}
 		if hasText {
 			c.putObject(relation)

@@ -19,6 +19,10 @@ const maxIndexColumnCount = 32
 
 func hasStorage(method string) bool { return method == "btree" || method == "hash" }
 
+func needsStorage(index *catalog.Index) bool {
+	return (hasStorage(index.Method) || slices.Contains(index.Operators, "=")) && index.Parent == 0
+}
+
 func createIndex(c *change, statement *ast.IndexStmt) string {
 	table := c.findRelation(statement.Relation, false)
 	if table.Kind != catalog.KindTable {
@@ -45,6 +49,7 @@ func createIndex(c *change, statement *ast.IndexStmt) string {
 		predicate := c.coerceToBoolean(c.analyzeExpression(table, statement.WhereClause, clausePredicate), "WHERE")
 		definition.Predicate = storeImmutable(c, predicate, clausePredicate)
 	}
+	c.work.skipsPartitions = !statement.Relation.Inh
 	index := addIndex(c, statement.Idxname, definition, applyStorageOptions(nil, statement.Options, false), "idx", statement.IfNotExists)
 	if index != nil && !hasStorage(method) {
 		notice := c.addNotice("01000", `index "%s" is only recorded: access method "%s" is not implemented`, index.Name, method)
@@ -80,7 +85,7 @@ func newIndexKey(c *change, table *catalog.Relation, element *ast.IndexElem) cat
 		}
 		key.Column, key.Type = column.Number, column.Type
 	}
-	key.Collation = resolveCollation(c.Scope.GetType(key.Type), element.Collation)
+	key.Collation = resolveCollation(c, c.Scope.GetType(key.Type), element.Collation)
 	if len(element.Opclass) > 0 {
 		key.OperatorClass = element.Opclass[len(element.Opclass)-1].GetString_().GetSval()
 		if !strings.HasSuffix(key.OperatorClass, "_ops") {
@@ -151,7 +156,7 @@ func addIndex(c *change, name string, definition *catalog.Index, options []strin
 	if index == nil {
 		return nil
 	}
-	if index.Index, index.Options, index.IsUnlogged = definition, options, table.IsUnlogged; !hasStorage(definition.Method) {
+	if index.Index, index.Options, index.IsUnlogged = definition, options, table.IsUnlogged; !needsStorage(definition) {
 		index.Storage = 0
 	}
 	c.putObject(index)
@@ -170,7 +175,7 @@ func rebuildIndexes(c *change, statement *ast.ReindexStmt) string {
 	case ast.ReindexObjectType_REINDEX_OBJECT_INDEX:
 		rebuildIndex(c, checkKind(c.findRelation(statement.Relation, false), catalog.KindIndex))
 	case ast.ReindexObjectType_REINDEX_OBJECT_TABLE:
-		for _, index := range c.Scope.ListIndexes(c.resolveTable(statement.Relation).OID) {
+		for _, index := range c.Scope.ListStoredIndexes(c.findRelation(statement.Relation, false)) {
 			rebuildIndex(c, index)
 		}
 	default:

@@ -85,8 +85,11 @@ func copyLikeDefinitions(c *change, oid catalog.OID, like *ast.TableLikeClause) 
 		for _, number := range original.Index.IncludedColumns {
 			definition.IncludedColumns = append(definition.IncludedColumns, mapColumn(number))
 		}
-		if source.FindIndexConstraint(original.OID) != nil {
+		definition.Parent = 0
+		if constraint := source.FindIndexConstraint(original.OID); constraint != nil {
+			refuseIf(!constraint.IsKey(), "copying an exclusion constraint")
 			addKeyIndex(c, "", definition, index.Options)
+			setDeferrability(c, oid, clause{Constraint: &ast.Constraint{Deferrable: constraint.IsDeferrable, Initdeferred: constraint.IsInitiallyDeferred}})
 		} else {
 			addIndex(c, "", definition, index.Options, "idx", false)
 		}

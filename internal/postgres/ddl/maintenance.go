@@ -12,16 +12,25 @@ import (
 	"quorate/internal/sql/sqlstate"
 )
 
-const emptinessQuery = "SELECT 'not empty' FROM "
+const emptinessQuery, constantQuery = "SELECT 'not empty' FROM ", "SELECT /* constant */ "
 
-// IsEmptinessQuery reports whether sql, an argument of Storage.QueryRow, only asks whether a table has a row.
-func IsEmptinessQuery(sql string) bool { return strings.HasPrefix(sql, emptinessQuery) }
+// AffectsCatalog reports whether sql, an argument of Storage.QueryRow, is a quick query on which the new catalog depends.
+func AffectsCatalog(sql string) bool {
+	return strings.HasPrefix(sql, emptinessQuery) || strings.HasPrefix(sql, constantQuery)
+}
 
 // truncateTables gives each table empty storage, so its cost does not depend on the number of rows.
 func truncateTables(c *change, statement *ast.TruncateStmt) string {
 	var oids []catalog.OID
 	for _, node := range statement.Relations {
-		oids = append(oids, checkKind(c.lookUpRelation(node.GetRangeVar(), false), catalog.KindTable).OID)
+		table := checkKind(c.lookUpRelation(node.GetRangeVar(), false), catalog.KindTable)
+		if oids = append(oids, table.OID); node.GetRangeVar().Inh {
+			for _, heir := range c.Scope.ListHeirs(table) {
+				oids = append(oids, heir.OID)
+			}
+		} else if table.Partitioning != nil {
+			fail(sqlstate.WrongObjectType, "cannot truncate only a partitioned table")
+		}
 	}
 	truncateRelations(c, oids, statement)
 	return "TRUNCATE TABLE"
@@ -45,7 +54,9 @@ func truncateRelations(c *change, oids []catalog.OID, statement *ast.TruncateStm
 		}
 	}
 	for _, oid := range oids {
-		if !c.work.truncatedTables[oid] && checkResult(c.Storage.QueryRow(emptinessQuery+c.getRelation(oid).GetSource()+" LIMIT 1")) != nil {
+		if c.getRelation(oid).Bound != nil {
+			c.work.truncatedTables[oid], c.changedOIDs[oid], c.hasChanges = true, true, true
+		} else if !c.work.truncatedTables[oid] && checkResult(c.Storage.QueryRow(emptinessQuery+c.getRelation(oid).GetSource()+" LIMIT 1")) != nil {
 			rewriteTable(c, oid)
 			c.work.truncatedTables[oid] = true
 		}
@@ -88,7 +99,7 @@ func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 		tables = catalog.ListObjects[*catalog.Relation](c.Scope.Database)
 	}
 	for _, table := range tables {
-		if analyzes && table.Kind == catalog.KindTable && !table.IsSystem() && c.Scope.Actor.HasPrivilege(table, catalog.PrivilegeMaintain) {
+		if analyzes && table.Kind == catalog.KindTable && table.Storage != 0 && c.Scope.Actor.HasPrivilege(table, catalog.PrivilegeMaintain) {
 			checkError(c.Storage.ExecuteDefinition("ANALYZE " + table.GetSource()))
 			checkResult(c.Storage.QueryRow(FormatRowCountUpdate(table.GetSource())))
 		}

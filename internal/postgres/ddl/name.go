@@ -28,10 +28,14 @@ func DescribeStatement(sql string) string {
 var kindsByObjectType = map[ast.ObjectType]catalog.RelationKind{
 	ast.ObjectType_OBJECT_TABLE: catalog.KindTable, ast.ObjectType_OBJECT_VIEW: catalog.KindView,
 	ast.ObjectType_OBJECT_INDEX: catalog.KindIndex, ast.ObjectType_OBJECT_SEQUENCE: catalog.KindSequence,
+	ast.ObjectType_OBJECT_MATVIEW: catalog.KindMaterializedView,
 }
 
 // formatTag returns a command tag such as ALTER TABLE.
 func formatTag(verb string, objectType ast.ObjectType) string {
+	if objectType == ast.ObjectType_OBJECT_MATVIEW {
+		return verb + " MATERIALIZED VIEW"
+	}
 	return verb + " " + strings.ReplaceAll(strings.TrimPrefix(objectType.String(), "OBJECT_"), "_", " ")
 }
 
@@ -161,7 +165,7 @@ func (c *change) lookUpRelation(name *ast.RangeVar, isOptional bool) *catalog.Re
 }
 
 func checkKind(relation *catalog.Relation, kind catalog.RelationKind) *catalog.Relation {
-	if relation != nil && relation.Kind != kind {
+	if relation != nil && relation.GetVisibleKind() != kind {
 		article := map[bool]string{false: "a", true: "an"}[kind == catalog.KindIndex]
 		fail(sqlstate.WrongObjectType, `"%s" is not %s %s`, relation.Name, article, catalog.KindNames[kind])
 	}

@@ -124,7 +124,7 @@ func resolveConstraint(table *catalog.Relation, name string) *catalog.Constraint
 }
 
 func renameConstraint(c *change, table *catalog.Relation, name, newName string) {
-	if constraint := resolveConstraint(table, name); constraint.IsKey() {
+	if constraint := resolveConstraint(table, name); constraint.OwnsIndex() {
 		renameRelation(c, c.getRelation(constraint.Index), newName)
 		return
 	}
@@ -142,6 +142,9 @@ func renameColumn(c *change, relation *catalog.Relation, name, newName string) {
 	if relation.RowType == 0 {
 		fail(sqlstate.WrongObjectType, `cannot rename columns of relation "%s"`, relation.Name)
 	}
+	if relation.Bound != nil {
+		fail(sqlstate.InvalidTableDefinition, `cannot rename inherited column "%s"`, name)
+	}
 	column := relation.FindColumn(name)
 	if column == nil {
 		fail(sqlstate.UndefinedColumn, `column "%s" does not exist`, name)
@@ -150,6 +153,9 @@ func renameColumn(c *change, relation *catalog.Relation, name, newName string) {
 		fail(sqlstate.DuplicateColumn, `column name "%s" conflicts with a system column name`, newName)
 	}
 	c.editColumn(relation.OID, column.Number, func(column *catalog.Column) { column.Name = newName })
+	refuseIf(relation.Partitioning != nil && slices.ContainsFunc(c.Scope.ListChildren(relation.OID), func(partition *catalog.Relation) bool {
+		return hasOwnUse(c, partition, column.Number)
+	}), "renaming a column that a view, an index or a check of a partition uses")
 	reprintDefinitions(c, listUsers(c, relation))
 }
 

@@ -26,19 +26,23 @@ type storageWork struct {
 	validatedConstraints map[catalog.OID]bool
 	// sequenceStarts holds the next value of each sequence with new storage.
 	sequenceStarts map[catalog.OID]int64
+	// joinedPartitions holds the tables that have become partitions.
+	joinedPartitions map[catalog.OID]bool
+	// skipsPartitions says that the statement names its table with ONLY.
+	skipsPartitions bool
 }
 
 func newStorageWork() storageWork {
-	return storageWork{map[catalog.Reference]string{}, map[catalog.OID]bool{}, map[catalog.OID]bool{}, map[catalog.OID]int64{}}
+	return storageWork{map[catalog.Reference]string{}, map[catalog.OID]bool{}, map[catalog.OID]bool{}, map[catalog.OID]int64{}, map[catalog.OID]bool{}, false}
 }
 
 // rewriteTable gives a table and its indexes new storage, unless the statement has done so.
 func rewriteTable(c *change, oid catalog.OID) {
-	if former := c.before.FindRelationByOID(oid); former == nil || former.Storage != c.getRelation(oid).Storage {
+	if former := c.before.FindRelationByOID(oid); former == nil || former.Storage != c.getRelation(oid).Storage || former.Storage == 0 {
 		return
 	}
 	c.editRelation(oid, func(table *catalog.Relation) { table.Storage = c.editor.AllocateStorage() })
-	for _, index := range c.Scope.ListIndexes(oid) {
+	for _, index := range c.Scope.ListStoredIndexes(c.getRelation(oid)) {
 		rebuildIndex(c, index)
 	}
 	for _, key := range c.Scope.ListReferencingKeys(oid) { // Its definition names the storage.
@@ -81,7 +85,7 @@ func storeChanges(c *change) {
 	s.storeTables()
 	s.validateConstraints(catalog.ConstraintNotNull, catalog.ConstraintCheck)
 	s.createIndexes()
-	s.validateConstraints(catalog.ConstraintForeignKey)
+	s.validateConstraints(catalog.ConstraintPrimaryKey, catalog.ConstraintUnique, catalog.ConstraintExclusion, catalog.ConstraintForeignKey)
 	s.storeCatalog()
 }
 
@@ -125,7 +129,7 @@ func (s storageChange) dropIndexes() {
 			continue
 		}
 		// Otherwise the index is dropped with its table.
-		if table := s.getRelation(index.before.Index.Table); table != nil && table.Storage == s.before.FindRelationByOID(table.OID).Storage {
+		if former := s.before.GetStorageTable(index.before); s.getRelation(former.OID) != nil && s.getRelation(former.OID).Storage == former.Storage {
 			checkError(s.Storage.ExecuteDefinition("DROP INDEX " + index.before.GetSource()))
 		}
 	}
@@ -147,7 +151,7 @@ func (s storageChange) storeTables() {
 		if copiesRows {
 			s.copyRows(table)
 		}
-		if table.losesStorage() {
+		if s.removePartitionRows(table); table.losesStorage() && !table.isAttached() {
 			checkError(s.Storage.ExecuteDefinition("DROP TABLE " + table.before.GetSource()))
 		}
 		if table.after.Storage == 0 || table.gainsStorage() && !copiesRows {
@@ -159,6 +163,9 @@ func (s storageChange) storeTables() {
 	}
 	if len(edits) > 0 {
 		checkError(s.Storage.EditSchema(strings.Join(edits, "; ")))
+	}
+	for _, table := range s.relations[catalog.KindTable] {
+		s.addPartitionRows(table)
 	}
 }
 
@@ -223,7 +230,7 @@ func (s storageChange) validateConstraints(kinds ...catalog.ConstraintKind) {
 		table := changed.after
 		for index := range table.Constraints {
 			constraint := &table.Constraints[index]
-			if changed.before.OID != 0 && s.work.validatedConstraints[constraint.OID] && !constraint.IsNotValid && slices.Contains(kinds, constraint.Kind) {
+			if changed.before.OID != 0 && s.work.validatedConstraints[constraint.OID] && !constraint.IsNotValid && !constraint.IsInherited && slices.Contains(kinds, constraint.Kind) {
 				s.validateConstraint(changed, constraint)
 			}
 		}
@@ -233,7 +240,10 @@ func (s storageChange) validateConstraints(kinds ...catalog.ConstraintKind) {
 func (s storageChange) validateConstraint(changed relationChange, constraint *catalog.Constraint) {
 	table, database := changed.after, s.Scope.Database
 	hasRow := func(condition string) bool {
-		return checkResult(s.Storage.QueryRow("SELECT 1 FROM "+table.GetSource()+" WHERE "+condition+" LIMIT 1")) != nil
+		if table.Bound != nil {
+			condition = s.writer.formatMembership(table) + " AND " + condition
+		}
+		return s.hasRow(database.GetStorageTable(table), condition)
 	}
 	switch constraint.Kind {
 	case catalog.ConstraintNotNull:
@@ -249,6 +259,8 @@ func (s storageChange) validateConstraint(changed relationChange, constraint *ca
 			err.ConstraintName = constraint.Name
 			checkError(err)
 		}
+	case catalog.ConstraintPrimaryKey, catalog.ConstraintUnique, catalog.ConstraintExclusion:
+		s.validateConflicts(table, constraint)
 	default:
 		violations := Violations{database, s.Values}
 		if constraint.ForeignKey.IsMatchFull && hasRow("NOT "+formatMatchFull(constraint.Columns)) {

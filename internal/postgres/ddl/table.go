@@ -31,8 +31,6 @@ func checkAccessMethod(name string) {
 }
 
 func createTable(c *change, statement *ast.CreateStmt) string {
-	refuseIf(statement.Partspec != nil || statement.Partbound != nil, "partitioning")
-	refuseIf(len(statement.InhRelations) > 0, "inheritance")
 	refuseIf(statement.OfTypename != nil, "CREATE TABLE OF")
 	table := c.newRelation(statement.Relation, catalog.KindTable, statement.IfNotExists)
 	if table == nil {
@@ -43,15 +41,23 @@ func createTable(c *change, statement *ast.CreateStmt) string {
 	checkAccessMethod(statement.AccessMethod)
 	table.Options = applyStorageOptions(nil, statement.Options, false)
 
+	if statement.Partbound != nil {
+		createPartition(c, table, statement)
+		return "CREATE TABLE"
+	} else if statement.Partspec != nil && statement.InhRelations != nil {
+		fail(sqlstate.InvalidObjectDefinition, "cannot create partitioned table as inheritance child")
+	}
+	inheritColumns(c, table, statement.InhRelations)
 	var clauses []clause
 	var likeClauses []*ast.TableLikeClause
 	for _, element := range statement.TableElts {
 		switch element := element.GetNode().(type) {
 		case *ast.Node_ColumnDef:
-			if table.FindColumn(element.ColumnDef.Colname) != nil {
-				fail(sqlstate.DuplicateColumn, `column "%s" specified more than once`, element.ColumnDef.Colname)
+			if inherited := table.FindColumn(element.ColumnDef.Colname); inherited != nil && inherited.IsInherited {
+				clauses = append(clauses, mergeColumn(c, table, element.ColumnDef)...)
+			} else {
+				clauses = append(clauses, appendColumn(c, table, element.ColumnDef)...)
 			}
-			clauses = append(clauses, appendColumn(c, table, element.ColumnDef)...)
 		case *ast.Node_Constraint:
 			clauses = append(clauses, clause{Constraint: element.Constraint})
 		case *ast.Node_TableLikeClause:
@@ -63,6 +69,9 @@ func createTable(c *change, statement *ast.CreateStmt) string {
 	applyClauses(c, table.OID, clauses)
 	for _, like := range likeClauses {
 		copyLikeDefinitions(c, table.OID, like)
+	}
+	if inheritConstraints(c, table.OID); statement.Partspec != nil {
+		setPartitioning(c, table.OID, statement.Partspec)
 	}
 	return "CREATE TABLE"
 }
@@ -103,7 +112,7 @@ func setColumnType(table *catalog.Relation, column *catalog.Column, typed ir.Typ
 }
 
 // resolveCollation returns 0 for no name and for the default collation.
-func resolveCollation(dataType *types.Type, name []*ast.Node) catalog.OID {
+func resolveCollation(c *change, dataType *types.Type, name []*ast.Node) catalog.OID {
 	if len(name) == 0 {
 		return 0
 	}
@@ -111,15 +120,14 @@ func resolveCollation(dataType *types.Type, name []*ast.Node) catalog.OID {
 		fail(sqlstate.DatatypeMismatch, "collations are not supported by type %s", dataType)
 	}
 	collation := name[len(name)-1].GetString_().GetSval()
-	for oid, known := range catalog.CollationNames {
-		if known == collation && oid == dataType.CollationOID {
-			return 0
-		} else if known == collation {
-			return oid
-		}
+	oid := c.Scope.FindCollation(collation)
+	if oid == 0 {
+		oid = c.Scope.AddCollation(collation)
 	}
-	refuse(`collation "` + collation + `"`)
-	return 0
+	if refuseIf(oid == 0, `collation "`+collation+`"`); oid == dataType.CollationOID {
+		return 0
+	}
+	return oid
 }
 
 // clause is a constraint, a default or a generation clause. column is 0 for a table constraint.
@@ -152,7 +160,7 @@ func appendColumn(c *change, table *catalog.Relation, definition *ast.ColumnDef)
 		typed = ir.NewTyped(serialType)
 	}
 	column := addColumn(table, definition.Colname, typed)
-	column.DimensionCount, column.Collation = len(name.ArrayBounds), resolveCollation(typed.Type, definition.CollClause.GetCollname())
+	column.DimensionCount, column.Collation = len(name.ArrayBounds), resolveCollation(c, typed.Type, definition.CollClause.GetCollname())
 	for _, node := range definition.Constraints {
 		if constraint := node.GetConstraint(); constraint.Contype >= ast.ConstrType_CONSTR_ATTR_DEFERRABLE {
 			applyAttribute(clauses, constraint.Contype)
@@ -208,7 +216,7 @@ func checkColumnClauses(table *catalog.Relation, column *catalog.Column, clauses
 var clauseOrder = []ast.ConstrType{
 	ast.ConstrType_CONSTR_NULL, ast.ConstrType_CONSTR_IDENTITY, ast.ConstrType_CONSTR_DEFAULT, ast.ConstrType_CONSTR_GENERATED,
 	ast.ConstrType_CONSTR_CHECK, ast.ConstrType_CONSTR_NOTNULL, ast.ConstrType_CONSTR_PRIMARY, ast.ConstrType_CONSTR_UNIQUE,
-	ast.ConstrType_CONSTR_FOREIGN,
+	ast.ConstrType_CONSTR_EXCLUSION, ast.ConstrType_CONSTR_FOREIGN,
 }
 
 func applyClauses(c *change, table catalog.OID, clauses []clause) {
@@ -293,12 +301,14 @@ func selectInto(c *change, node *ast.Node) string {
 }
 
 func createTableAs(c *change, statement *ast.CreateTableAsStmt) string {
-	refuseIf(statement.Objtype != ast.ObjectType_OBJECT_TABLE, "CREATE MATERIALIZED VIEW")
 	refuseIf(statement.Query.GetSelectStmt() == nil, "CREATE TABLE AS EXECUTE")
-	into := statement.Into
+	into, tag := statement.Into, "CREATE TABLE AS"
+	if statement.Objtype == ast.ObjectType_OBJECT_MATVIEW {
+		tag = "CREATE MATERIALIZED VIEW"
+	}
 	table := c.newRelation(into.Rel, catalog.KindTable, statement.IfNotExists)
 	if table == nil {
-		return "CREATE TABLE AS"
+		return tag
 	}
 	setCommitAction(c, table, into.OnCommit)
 	checkTablespace(into.TableSpaceName)
@@ -306,18 +316,27 @@ func createTableAs(c *change, statement *ast.CreateTableAsStmt) string {
 	table.Options = applyStorageOptions(nil, into.Options, false)
 	source := checkResult(analyze.AnalyzeStatement(c.getContext(), statement.Query))
 	addQueryColumns(table, source.Query, listStrings(into.ColNames))
+	if statement.Objtype == ast.ObjectType_OBJECT_MATVIEW {
+		setMaterialization(c, table, source, into.SkipData)
+	}
 	hidden := c.Scope.ResolveRelation("", table.Name)
 	if c.putObject(table); into.SkipData {
-		return "CREATE TABLE AS"
+		return tag
 	}
 	if hidden != nil && c.Scope.IsRelationVisible(table) { // The query must keep its meaning.
 		statement = &ast.CreateTableAsStmt{Query: checkResult(scan.Parse(checkResult(c.getPrinter().FormatQuery(source.Query, nil)).SQL))}
 	}
+	c.setInsert(table, statement.Query)
+	return "SELECT"
+}
+
+// setInsert has the rows of the query source inserted into table.
+func (c *change) setInsert(table *catalog.Relation, source *ast.Node) {
 	target := newRangeVar([]string{c.Scope.FindSchemaByOID(table.Schema).Name, table.Name})
 	c.result.Insert = &ast.Node{Node: &ast.Node_InsertStmt{InsertStmt: &ast.InsertStmt{
-		Relation: target, SelectStmt: statement.Query, Override: ast.OverridingKind_OVERRIDING_NOT_SET,
+		Relation: target, SelectStmt: source, Override: ast.OverridingKind_OVERRIDING_NOT_SET,
 	}}}
-	return "SELECT"
+	c.result.InsertTarget = table.OID
 }
 
 func addQueryColumns(relation *catalog.Relation, source *ir.Query, names []string) {

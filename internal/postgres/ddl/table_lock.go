@@ -18,7 +18,7 @@ func lockChangedTables(c *change) {
 	slices.Sort(tables)
 	for _, oid := range slices.Compact(tables) {
 		if table := c.before.FindRelationByOID(oid); table != nil {
-			checkError(c.Storage.ExcludeWrites(table.GetSource()))
+			checkError(c.Storage.ExcludeWrites(c.before.GetStorageTable(table).GetSource()))
 		}
 	}
 }

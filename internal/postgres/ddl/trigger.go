@@ -25,7 +25,7 @@ func findTrigger(c *change, table *catalog.Relation, name string) *catalog.Trigg
 func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	const timingBefore, timingInstead = 1 << 1, 1 << 6
 	table := c.resolvePermittedRelation(statement.Relation, catalog.PrivilegeTrigger)
-	refuseIf(table.Kind != catalog.KindTable || statement.Timing == timingInstead, "a trigger on a view")
+	refuseIf(table.GetVisibleKind() != catalog.KindTable || statement.Timing == timingInstead, "a trigger on a view")
 	refuseIf(statement.Isconstraint, "a constraint trigger")
 	refuseIf(statement.TransitionRels != nil, "a trigger with transition tables")
 	refuseIf(statement.Events&^int32(catalog.EventInsert|catalog.EventUpdate|catalog.EventDelete) != 0, "a trigger on TRUNCATE")
@@ -35,6 +35,7 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	if c.requirePrivilege(routine, catalog.PrivilegeExecute); routine.Result != types.Trigger.OID {
 		fail(sqlstate.InvalidObjectDefinition, "function %s must return type trigger", routine.Name)
 	}
+	checkPartitionedTrigger(table, routine, statement.Row)
 	trigger := &catalog.Trigger{Header: catalog.Header{Name: statement.Trigname}, Table: table.OID, Routine: routine.OID,
 		Events: catalog.TriggerEvent(statement.Events), IsBefore: statement.Timing == timingBefore, IsRowLevel: statement.Row}
 	if statement.Args != nil {

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -15,11 +16,11 @@ import (
 
 // LoadView analyzes the stored query of view.
 func LoadView(database *catalog.Database, values *types.Context, view *catalog.Relation) (*ir.Statement, error) {
-	node, err := scan.Parse(view.Query.SQL)
+	node, err := scan.Parse(view.GetDefiningQuery().SQL)
 	if err != nil {
 		return nil, err
 	}
-	return analyze.AnalyzeStatement(analyze.Context{Scope: database.GetExpressionScope(view.Query), Types: values}, node)
+	return analyze.AnalyzeStatement(analyze.Context{Scope: database.GetExpressionScope(view.GetDefiningQuery()), Types: values}, node)
 }
 
 // ListColumnNames returns the names of the columns of view.
@@ -36,8 +37,6 @@ func storeQuery(c *change, view *catalog.Relation, source *ir.Query) *catalog.Ex
 }
 
 func createView(c *change, statement *ast.ViewStmt) string {
-	refuseIf(statement.WithCheckOption > ast.ViewCheckOption_NO_CHECK_OPTION, "WITH CHECK OPTION")
-	refuseIf(len(statement.Options) > 0, "an option of a view")
 	analyzed := checkResult(analyze.AnalyzeStatement(c.getContext(), statement.Query))
 	if len(analyzed.ParameterTypes) > 0 {
 		fail(sqlstate.UndefinedParameter, "there is no parameter $1")
@@ -62,11 +61,48 @@ func createView(c *change, statement *ast.ViewStmt) string {
 	if addQueryColumns(view, analyzed.Query, listStrings(statement.Aliases)); former != nil {
 		checkReplacedColumns(c, former, view)
 	}
-	view.Query = storeQuery(c, view, analyzed.Query)
+	view.Query, view.Options, view.UsesInvoker = storeQuery(c, view, analyzed.Query), nil, false
+	view.CheckOption = map[ast.ViewCheckOption]string{ast.ViewCheckOption_LOCAL_CHECK_OPTION: "LOCAL", ast.ViewCheckOption_CASCADED_CHECK_OPTION: "CASCADED"}[statement.WithCheckOption]
+	applyViewOptions(view, statement.Options, false)
 	refuseIf(former != nil && readsView(c, view.Query, view.OID, map[catalog.OID]bool{}), "a view that reads itself")
 	c.putObject(view)
 	checkStoredQuery(c, view)
+	checkUpdatable(c, view)
 	return "CREATE VIEW"
+}
+
+// applyViewOptions sets or resets options of view, which is not in the catalog or is a clone.
+func applyViewOptions(view *catalog.Relation, nodes []*ast.Node, isReset bool) {
+	for _, node := range nodes {
+		option := node.GetDefElem()
+		value := strings.ToLower(getOptionText(option))
+		isOff := isReset || slices.Contains([]string{"false", "off", "0"}, value)
+		view.Options = slices.DeleteFunc(view.Options, func(existing string) bool { return strings.HasPrefix(existing, option.Defname+"=") })
+		switch {
+		case option.Defname == "check_option" && isReset:
+			view.CheckOption = ""
+		case option.Defname == "check_option" && (value == "local" || value == "cascaded"):
+			view.CheckOption = strings.ToUpper(value)
+		case option.Defname == "security_invoker" || option.Defname == "security_barrier" && isOff:
+			if view.UsesInvoker = option.Defname == "security_invoker" && !isOff || option.Defname != "security_invoker" && view.UsesInvoker; !isReset {
+				view.Options = append(view.Options, option.Defname+"="+value)
+			}
+		case option.Defname == "security_barrier":
+			refuse("a view with security_barrier")
+		default:
+			fail(sqlstate.InvalidParameterValue, `unrecognized parameter or value "%s"`, option.Defname)
+		}
+	}
+}
+
+// checkUpdatable applies to a view with a check option.
+func checkUpdatable(c *change, view *catalog.Relation) {
+	if view.CheckOption == "" {
+		return
+	}
+	if _, err := analyze.AnalyzeStatement(c.getContext(), checkResult(scan.Parse("DELETE FROM "+c.Scope.QualifyName(view.Schema, view.Name)))); err != nil {
+		fail(sqlstate.FeatureNotSupported, "WITH CHECK OPTION is supported only on automatically updatable views")
+	}
 }
 
 func readsView(c *change, source *catalog.Expression, view catalog.OID, isVisited map[catalog.OID]bool) bool {

@@ -57,8 +57,8 @@ func (v Violations) describeRow(table *catalog.Relation, row []query.Value) stri
 
 const maxKeyValueBytes = 2000
 
-func formatKeyDetail(names, texts []string, ending string) string {
-	return fmt.Sprintf("Key (%s)=(%s) %s.", strings.Join(names, ", "), strings.Join(texts, ", "), ending)
+func formatKey(names, texts []string) string {
+	return fmt.Sprintf("(%s)=(%s)", strings.Join(names, ", "), strings.Join(texts, ", "))
 }
 
 func (v Violations) describeKey(table *catalog.Relation, columns []int, key []query.Value, ending string) string {
@@ -69,7 +69,7 @@ func (v Violations) describeKey(table *catalog.Relation, columns []int, key []qu
 	for index, number := range columns {
 		texts[index] = v.formatValue(table.GetColumn(number).Type, key[index], maxKeyValueBytes)
 	}
-	return formatKeyDetail(listColumnNames(table, columns), texts, ending)
+	return "Key " + formatKey(listColumnNames(table, columns), texts) + " " + ending + "."
 }
 
 // SelectKey returns the values of the given columns of row.
@@ -104,22 +104,48 @@ func (v Violations) NewCheckError(table *catalog.Relation, constraint *catalog.C
 		`new row for relation "%s" violates check constraint "%s"`, table.Name, constraint.Name)
 }
 
+// formatBoundRow returns a FROM clause whose parameters are a row of table.
+func formatBoundRow(table *catalog.Relation) string {
+	columns := make([]string, len(table.Columns))
+	for position := range columns {
+		columns[position] = "? AS " + catalog.GetColumnStorageName(position+1)
+	}
+	return " FROM (SELECT " + strings.Join(columns, ", ") + ")"
+}
+
+// FindPartition returns the partition of table to which row belongs, or else table.
+func (v Violations) FindPartition(queryRow QueryRow, table *catalog.Relation, row []query.Value) (found *catalog.Relation) {
+	var err error // The violation matters more than a failure here.
+	defer recoverFailure(&err)
+	if found = table; table.Partitioning != nil {
+		for _, partition := range v.Database.ListChildren(table.OID) {
+			if checkResult(queryRow("SELECT 1"+formatBoundRow(table)+" WHERE "+(definitionWriter{v.Database, v.Values}).formatMembership(partition), row...)) != nil {
+				return partition
+			}
+		}
+	}
+	return table
+}
+
+// NewMissingPartitionError reports that no partition of table accepts row.
+func (v Violations) NewMissingPartitionError(table *catalog.Relation, row []query.Value) *query.Error {
+	column := getKeyColumn(table)
+	detail := fmt.Sprintf("Partition key of the failing row contains (%s) = (%s).", types.QuoteIdentifier(column.Name), v.formatValue(column.Type, row[column.Number-1], 64))
+	return v.newError(table, "", detail, sqlstate.CheckViolation, `no partition of relation "%s" found for row`, table.Name)
+}
+
 // evaluateIndex returns the key of row in index, or nil if the predicate of index excludes the row.
 func (v Violations) evaluateIndex(queryRow QueryRow, index *catalog.Index, row []query.Value) []query.Value {
 	writer, table := definitionWriter{v.Database, v.Values}, v.Database.FindRelationByOID(index.Table)
-	if index.Predicate == nil && !slices.ContainsFunc(index.Keys, func(key catalog.IndexKey) bool { return key.Column == 0 }) {
+	if !writer.isPartial(index) && !slices.ContainsFunc(index.Keys, func(key catalog.IndexKey) bool { return key.Column == 0 }) {
 		key := make([]query.Value, len(index.Keys))
 		for position := range key {
 			key[position] = row[index.Keys[position].Column-1]
 		}
 		return key
 	}
-	columns := make([]string, len(table.Columns))
-	for position := range columns {
-		columns[position] = "? AS " + catalog.GetColumnStorageName(position+1)
-	}
-	sql := "SELECT " + strings.Join(writer.formatKeys(index), ", ") + " FROM (SELECT " + strings.Join(columns, ", ") + ")"
-	if index.Predicate != nil {
+	sql := "SELECT " + strings.Join(writer.formatKeys(index), ", ") + formatBoundRow(table)
+	if writer.isPartial(index) {
 		sql += " WHERE " + writer.formatPredicate(index)
 	}
 	return checkResult(queryRow(sql, row...))
@@ -127,10 +153,16 @@ func (v Violations) evaluateIndex(queryRow QueryRow, index *catalog.Index, row [
 
 func (v Violations) describeDuplicate(queryRow QueryRow, index *catalog.Index, row []query.Value) (detail string, err error) {
 	defer recoverFailure(&err)
-	table, key := v.Database.FindRelationByOID(index.Table), v.evaluateIndex(queryRow, index, row)
-	if key == nil {
-		return "", nil
+	if key := v.evaluateIndex(queryRow, index, row); key != nil {
+		return "Key " + checkResult(v.formatIndexKey(index, key)) + " already exists.", nil
 	}
+	return "", nil
+}
+
+// formatIndexKey returns the text (names)=(values).
+func (v Violations) formatIndexKey(index *catalog.Index, key []query.Value) (_ string, err error) {
+	defer recoverFailure(&err)
+	table := v.Database.FindRelationByOID(index.Table)
 	names, texts := make([]string, len(key)), make([]string, len(key))
 	for position, definition := range index.Keys {
 		if texts[position] = v.formatValue(definition.Type, key[position], maxKeyValueBytes); definition.Column != 0 {
@@ -140,7 +172,7 @@ func (v Violations) describeDuplicate(queryRow QueryRow, index *catalog.Index, r
 		printer := deparse.Options{Scope: catalog.Scope{Database: v.Database}, Input: v.Values, Output: v.Values, IsPretty: true}
 		names[position] = checkResult(printer.FormatExpression(checkResult(LoadExpression(v.Database, v.Values, table, definition.Expression)))).SQL
 	}
-	return formatKeyDetail(names, texts, "already exists"), nil
+	return formatKey(names, texts), nil
 }
 
 // NewUniqueError reports that the first of indexes that covers row already has its key. They belong to one table.

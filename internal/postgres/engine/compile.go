@@ -34,6 +34,8 @@ type compiledPlan struct {
 	defersForeignKeys bool
 	// target is the table of a write without WITH, or nil.
 	target *catalog.Relation
+	// partition is the partition through which the write goes to target, or nil.
+	partition *catalog.Relation
 }
 
 // boundPlan is a plan with the literals of one text.
@@ -169,7 +171,7 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 	context.SQL, context.ParameterTypes, context.Literals = sql, e.statement.ParameterTypes, literals
 	analyzed, err := analyze.AnalyzeStatement(context, node)
 	if err == nil {
-		err = privilege.CheckStatement(context.Scope, analyzed)
+		err = privilege.CheckFilling(context.Scope, analyzed, e.filledTable)
 	}
 	if err != nil {
 		return nil, err
@@ -181,7 +183,9 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 	plan := &compiledPlan{Plan: lowered, checksForeignKeys: canViolateForeignKey(analyzed)}
 	plan.defersForeignKeys = lowered.DefersForeignKeys && canDeferForeignKeys(analyzed)
 	if write := analyzed.Write; write != nil && len(write.With) == 0 {
-		plan.target = write.Target.Relation
+		if plan.target = write.Target.Relation; len(write.Views) > 0 && write.Views[len(write.Views)-1].Bound != nil {
+			plan.partition = write.Views[len(write.Views)-1]
+		}
 	}
 	for _, index := range lowered.PinnedLiterals {
 		plan.pinnedTexts = append(plan.pinnedTexts, literals[index].Text)

@@ -39,6 +39,8 @@ type Connection interface {
 	DeferForeignKeys(isDeferred bool) error
 	// LockTable locks the SQLite table with name. Its error is returned as a DeliveryError.
 	LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error
+	// LockValue is LockTable for an exclusive lock of a value of the table.
+	LockValue(name string, hash uint64) error
 	// ExcludeWrites is LockTable before a change of the table's definition.
 	ExcludeWrites(name string) error
 

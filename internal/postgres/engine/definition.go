@@ -49,7 +49,14 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 		return query.Outcome{}, err
 	}
 	e.transaction.firstPrivateStorage = cmp.Or(e.transaction.firstPrivateStorage, e.catalog.NextStorage)
+	if err := e.CheckConflicts(); err != nil {
+		return query.Outcome{}, err
+	} else if e.checkDeferredConflicts(true) != nil { // A rewrite would change the rowids.
+		return query.Outcome{}, query.NewSQLError(sqlstate.ObjectInUse, "cannot change a definition while a deferred constraint has pending trigger events")
+	}
+	e.Violations.conflicts.isPaused = true
 	result, err := e.executeDefinition(node, definitionStorage{e.connection, e})
+	e.Violations.conflicts.isPaused = false
 	hasNewCatalog := err == nil && result.Catalog != e.catalog
 	if hasNewCatalog {
 		catalogs.addCatalog(result.Catalog)
@@ -60,12 +67,23 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 	e.addDefinitionEffects(result)
 	outcome := query.Outcome{Tag: result.Tag}
 	if result.Insert != nil {
-		e.catalog, e.names.key = result.Catalog, nil
-		if err = e.resolveNames(e.statement.Settings); err == nil {
-			outcome.RowsAffected, err = e.runNode(result.Insert, nil)
-		}
+		outcome.RowsAffected, err = e.fillTable(result)
 	}
 	return outcome, err
+}
+
+// fillTable runs result.Insert.
+func (e *Executor) fillTable(result ddl.Result) (rowCount int64, err error) {
+	e.catalog, e.filledTable = result.Catalog, result.InsertTarget
+	previous, err := e.SwitchRole(cmp.Or(result.InsertOwner, e.names.definer))
+	defer func() { e.names.definer, e.names.key, e.filledTable = previous, nil, 0 }()
+	if err != nil {
+		return 0, err
+	}
+	if result.InsertOwner != 0 {
+		e.names.scope.SearchPath, e.names.scope.TemporarySchema = nil, 0
+	}
+	return e.runNode(result.Insert, nil)
 }
 
 func (e *Executor) addDefinitionEffects(result ddl.Result) {
@@ -103,9 +121,9 @@ func (*definitionRecorder) EditSchema(string) error { return nil }
 
 func (*definitionRecorder) ExcludeWrites(string) error { return nil }
 
-// QueryRow runs only the query that decides whether TRUNCATE assigns storages, on which later names depend.
+// QueryRow runs only the queries that decide, for example, whether TRUNCATE assigns storages, on which later names depend.
 func (r *definitionRecorder) QueryRow(sql string, _ ...query.Value) ([]query.Value, error) {
-	if !ddl.IsEmptinessQuery(sql) {
+	if !ddl.AffectsCatalog(sql) {
 		return nil, nil
 	}
 	row, _ := r.Executor.QueryRow(sql) // An earlier statement of the command may create the table.
@@ -138,7 +156,7 @@ func (e *Executor) ListDefinitions(statements []query.Statement) (definitions []
 func MayDefineObjects(statement *query.Statement) bool {
 	scanner := scan.NewScanner(statement.SQL)
 	switch strings.ToLower(scanner.Next().Text) {
-	case "truncate", "reindex", "analyze", "analyse", "vacuum":
+	case "truncate", "refresh", "reindex", "analyze", "analyse", "vacuum":
 		return true
 	}
 	return statement.Analysis.ChangesSchema
@@ -160,7 +178,7 @@ func (e *Executor) lockTables(statement *ast.LockStmt) error {
 			if relation.Kind != catalog.KindTable {
 				return query.NewSQLError(sqlstate.FeatureNotSupported, `LOCK TABLE is supported only for tables, and "%s" is none`, relation.Name)
 			}
-			err = e.connection.LockTable(relation.GetSource(), mode, statement.Nowait)
+			err = e.connection.LockTable(e.names.scope.GetStorageTable(relation).GetSource(), mode, statement.Nowait)
 		}
 		if err != nil {
 			return err

@@ -10,7 +10,10 @@ func (e *Executor) RunWithEnvironment(statement *query.Statement, inputs *Inputs
 		return err
 	}
 	e.Violations.watchesNotifications = inputs.Role == RoleWriter
-	if err := run(); err != nil || !e.Violations.hasPendingNotifications {
+	if err := run(); err != nil {
+		return err
+	}
+	if err := e.checkChangedRows(true); err != nil || !e.Violations.hasPendingNotifications {
 		return err
 	}
 	return e.movePendingNotifications()

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -40,13 +41,15 @@ type Executor struct {
 	// untrimmedCount counts the notifications that were queued since the last removal of old ones.
 	untrimmedCount int
 	// The remaining fields belong to the running statement. hasAccess says that requestAccess has succeeded.
-	hasAccess                    bool
-	statement                    *query.Statement
-	effects                      *query.Effects
-	sequences                    sequenceRun
-	planInputs                   lower.Inputs
-	delivery                     rowDelivery
-	copySource                   *copySource
+	hasAccess  bool
+	statement  *query.Statement
+	effects    *query.Effects
+	sequences  sequenceRun
+	planInputs lower.Inputs
+	delivery   rowDelivery
+	copySource *copySource
+	// filledTable is the table that a definition is filling, or 0.
+	filledTable                  catalog.OID
 	notifications                notificationList
 	keyBuffer                    []byte
 	literalBuffer                []scan.Literal
@@ -59,6 +62,7 @@ type transactionState struct {
 	firstPrivateStorage catalog.OID
 	// immediateKeys has the constraints that SET CONSTRAINTS has named, and whether it made them immediate.
 	immediateKeys map[catalog.OID]bool
+	conflicts     []deferredConflict
 }
 
 // NewExecutor returns an Executor. The connection must pass GetEnvironment to its functions during a statement.
@@ -76,6 +80,7 @@ func (e *Executor) GetEnvironment() *builtin.Environment { return &e.environment
 func (e *Executor) ForgetSchema() {
 	e.catalog, e.names.key = nil, nil
 	e.Violations.forgetSchema()
+	e.Violations.conflicts.checkedTables, e.Violations.conflicts.searches = nil, nil
 	clear(e.domainQueries)
 }
 
@@ -93,6 +98,16 @@ func (e *Executor) GetCatalog() *catalog.Catalog { return e.catalog }
 
 // GetSettings implements introspect.Session.
 func (e *Executor) GetSettings() *query.Settings { return e.statement.Settings }
+
+// GetProcessID implements introspect.Session.
+func (e *Executor) GetProcessID() int64 { return int64(e.statement.SessionID & math.MaxInt32) }
+
+// AddWarning implements introspect.Session.
+func (e *Executor) AddWarning(message string) {
+	if warning := (query.Notice{Severity: "WARNING", Code: "01000", Message: message}); !slices.Contains(e.getEffects().Notices, warning) {
+		e.effects.Notices = append(e.effects.Notices, warning)
+	}
+}
 
 // QueryRow implements introspect.Session and ddl.Storage.
 func (e *Executor) QueryRow(sql string, parameters ...query.Value) (first []query.Value, err error) {
@@ -132,6 +147,9 @@ func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.
 	case err != nil:
 		return nil, err
 	case node.GetCopyStmt() != nil && e.names.scope.Database != nil:
+		if err := e.checkCopyTarget(node.GetCopyStmt()); err != nil {
+			return nil, err
+		}
 		return e.describeCopy(node.GetCopyStmt())
 	case node.GetExplainStmt() != nil && e.names.scope.Database != nil:
 		return e.describeExplain(node.GetExplainStmt())
@@ -159,6 +177,9 @@ func (e *Executor) Run(statement *query.Statement, inputs *Inputs, results query
 	defer e.endStatement()
 	if err = e.startStatement(statement, inputs); err == nil {
 		outcome, err = e.runStatement(results)
+	}
+	if err == nil {
+		err = e.CheckConflicts()
 	}
 	if err == nil {
 		err = e.storeNotifications()
@@ -197,10 +218,7 @@ func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, erro
 	}
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_CopyStmt:
-		if err := e.checkCopyPrivilege(statement.CopyStmt); err != nil {
-			return query.Outcome{}, err
-		}
-		rowCount, err := e.runCopy(statement.CopyStmt, results)
+		rowCount, err := e.runCheckedCopy(statement.CopyStmt, results)
 		return query.Outcome{Tag: "COPY", RowsAffected: rowCount}, err
 	case *ast.Node_ConstraintsSetStmt:
 		return query.Outcome{Tag: "SET CONSTRAINTS"}, e.setConstraints(statement.ConstraintsSetStmt)
@@ -243,6 +261,7 @@ func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount
 	if err := e.convertDomainParameters(plan.ParameterTypes, inputs.Parameters); err != nil {
 		return 0, err
 	}
+	plan = e.SpecializePlan(plan, inputs)
 	if plan.IsWrite {
 		if err := e.requestAccess(AccessRows, plan.Verb); err != nil {
 			return 0, err
@@ -277,7 +296,7 @@ func (e *Executor) runSteps(plan boundPlan, inputs *lower.Inputs, results query.
 		e.delivery.start(e, plan.compiledPlan, step.Output, results)
 		changedRowCount, err := e.connection.RunStep(step.SQL, e.valueBuffer, &e.delivery)
 		if err = cmp.Or(e.delivery.failure, err); err != nil {
-			return 0, e.explainNullKey(err, plan.target)
+			return 0, e.explainGuard(err, plan.compiledPlan)
 		}
 		if step.CountsRows {
 			rowCount += changedRowCount

@@ -131,7 +131,7 @@ func (v *ViolationRecorder) RecordChange(change *rowchange.Change) {
 	if v.watchesNotifications && change.Table.Name == catalog.PendingNotificationTableName {
 		v.hasPendingNotifications = true
 	}
-	if !v.isRecording {
+	if v.recordCheckedRow(change); !v.isRecording {
 		return
 	}
 	keys := v.keysByTable[change.Table]
@@ -244,6 +244,9 @@ func (e *Executor) explainForeignKey(isRestricted bool) *query.Error {
 
 // CheckDeferredKeys precedes a commit. It returns nil if it finds no violation, although SQLite may.
 func (e *Executor) CheckDeferredKeys() error {
+	if err := e.checkDeferredConflicts(true); err != nil {
+		return err
+	}
 	if len(e.Violations.deferred) == 0 || !e.connection.HasDeferredViolations() {
 		return nil
 	}
@@ -340,7 +343,7 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	for _, key := range keys {
 		e.transaction.immediateKeys[key.OID] = !statement.Deferred
 	}
-	err := e.checkImmediateKeys()
+	err := cmp.Or(e.checkImmediateKeys(), e.checkDeferredConflicts(false))
 	if err != nil {
 		e.transaction.immediateKeys = previous
 	}

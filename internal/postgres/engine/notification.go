@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -132,7 +131,7 @@ func (e *Executor) storeNotifications() error {
 		isStored[item] = true
 		if _, err := e.connection.RunStep(sql, []query.Value{
 			query.NewInteger(allocatePendingID()), query.NewInteger(time.Now().UnixMicro()), query.NewInteger(int64(binary.LittleEndian.Uint64(inputs.ID.Seed[:]))),
-			query.NewText(e.names.database), query.NewText(item.channel), query.NewText(item.payload), query.NewInteger(int64(e.statement.SessionID & math.MaxInt32)),
+			query.NewText(e.names.database), query.NewText(item.channel), query.NewText(item.payload), query.NewInteger(e.GetProcessID()),
 		}, nil); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // This file has the checks that package privilege cannot make on an analyzed statement.
@@ -24,15 +25,23 @@ func getLockPrivileges(mode int32) catalog.Privileges {
 	return privileges
 }
 
-// checkCopyPrivilege leaves COPY TO to the check of its query.
-func (e *Executor) checkCopyPrivilege(statement *ast.CopyStmt) error {
+// checkCopyTarget leaves the privileges of COPY TO to the check of its query.
+func (e *Executor) checkCopyTarget(statement *ast.CopyStmt) error {
 	actor := e.names.scope.Actor
-	if !statement.IsFrom || !actor.IsRestricted() {
+	if statement.Relation == nil {
 		return nil
 	}
 	table, columns, err := e.resolveCopyColumns(statement)
 	if err != nil {
 		return err
+	}
+	switch {
+	case !statement.IsFrom && table.Partitioning != nil:
+		return query.NewSQLError(sqlstate.WrongObjectType, `cannot copy from partitioned table "%s"`, table.Name).WithHint("Try the COPY (SELECT ...) TO variant.")
+	case !statement.IsFrom:
+		return nil
+	case table.Materialization != nil:
+		return query.NewSQLError(sqlstate.WrongObjectType, `cannot copy to materialized view "%s"`, table.Name)
 	}
 	var numbers []int
 	for _, column := range columns {

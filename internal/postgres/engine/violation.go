@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -32,6 +33,7 @@ type ViolationRecorder struct {
 	failedRow   []query.Value
 	// While watchesNotifications is set, hasPendingNotifications records a change of their table.
 	watchesNotifications, hasPendingNotifications bool
+	conflicts                                     conflictRecorder
 	keyRecorder
 }
 
@@ -64,6 +66,7 @@ func (v *ViolationRecorder) RecordFailedRow(tableName string, rowid int64, getCo
 func (v *ViolationRecorder) endStatement() {
 	v.failedTable, v.failedRow, v.isRecording, v.immediate = nil, nil, false, nil
 	v.watchesNotifications, v.hasPendingNotifications = false, false
+	v.conflicts.changedRowids, v.conflicts.isPaused = nil, false
 }
 
 func (e *Executor) getViolations() ddl.Violations {
@@ -100,35 +103,20 @@ func (e *Executor) explainViolation(failure *query.Error) *query.Error {
 		return e.explainForeignKey(failure.SQLiteCode == codeTrigger)
 	case table == nil:
 	case failure.SQLiteCode == codeNotNull:
-		return violations.NewNotNullError(table, table.GetColumn(parseColumnNumbers(subject)[0]), row)
+		return violations.NewNotNullError(violations.FindPartition(e.QueryRow, table, row), table.GetColumn(parseColumnNumbers(subject)[0]), row)
 	case failure.SQLiteCode == codeCheck:
-		for index := range table.Constraints {
-			if constraint := &table.Constraints[index]; strconv.FormatUint(uint64(constraint.OID), 10) == subject {
-				return violations.NewCheckError(table, constraint, row)
-			}
+		oid, _ := strconv.ParseUint(subject, 10, 32)
+		if violated := e.names.scope.FindConstraintByOID(catalog.OID(oid)); violated.Constraint != nil {
+			return violations.NewCheckError(violations.FindPartition(e.QueryRow, table, row), violated.Constraint, row)
+		} else if table.Partitioning != nil {
+			return violations.NewMissingPartitionError(table, row)
 		}
 	case failure.SQLiteCode == codePrimaryKey || failure.SQLiteCode == codeUnique:
 		if indexes := e.listViolatedIndexes(table, subject); len(indexes) > 0 {
-			return e.refuseDeferredDuplicate(table, violations.NewUniqueError(e.QueryRow, indexes, row))
+			return violations.NewUniqueError(e.QueryRow, indexes, row)
 		}
 	}
 	return nil
-}
-
-// refuseDeferredDuplicate replaces violation if PostgreSQL would check its constraint later, when the duplicate may be gone.
-func (e *Executor) refuseDeferredDuplicate(table *catalog.Relation, violation *query.Error) *query.Error {
-	constraint := table.FindConstraint(violation.ConstraintName)
-	if constraint == nil || !constraint.IsDeferrable {
-		return violation
-	}
-	isImmediate, isSet := e.transaction.immediateKeys[constraint.OID]
-	isInTransaction := e.statement.TransactionTime != 0
-	if e.statement.Analysis.InsertsRows && (!isInTransaction || isImmediate || !isSet && !constraint.IsInitiallyDeferred) {
-		return violation
-	}
-	refusal := query.NewSQLError(sqlstate.FeatureNotSupported, `a duplicate key in the deferrable constraint "%s" is not supported, even temporarily`, constraint.Name)
-	refusal.Details = violation.Details
-	return refusal
 }
 
 // parseColumnNumbers takes a list of SQLite's names of the form table.column.
@@ -144,19 +132,25 @@ func parseColumnNumbers(list string) (numbers []int) {
 // listViolatedIndexes takes what SQLite names: the index if it has an expression, and otherwise only its columns.
 func (e *Executor) listViolatedIndexes(table *catalog.Relation, subject string) []*catalog.Relation {
 	name, isNamed := strings.CutPrefix(subject, "index ")
-	return slices.DeleteFunc(e.names.scope.ListIndexes(table.OID), func(index *catalog.Relation) bool {
+	return slices.DeleteFunc(e.names.scope.ListStoredIndexes(table), func(index *catalog.Relation) bool {
 		if isNamed {
-			return name != "'"+index.GetSource()+"'"
+			return name != "'"+cmp.Or(e.names.scope.FindRelationByOID(index.Index.Parent), index).GetSource()+"'"
 		}
 		hasColumns := slices.EqualFunc(index.Index.Keys, parseColumnNumbers(subject), func(key catalog.IndexKey, number int) bool { return key.Column == number })
-		return !hasColumns || !index.Index.IsUnique
+		return !hasColumns || !index.Index.IsUnique || index.Index.IsDeferrable
 	})
 }
 
-// explainNullKey adds the fields to the error with which a plan refuses a null rowid.
-func (e *Executor) explainNullKey(err error, table *catalog.Relation) error {
-	if failure, found := errors.AsType[*query.Error](err); found && failure.Code == sqlstate.NotNullViolation && table != nil && table.RowidColumn != 0 {
-		return e.getViolations().NewNotNullError(table, table.GetColumn(table.RowidColumn), nil)
+// explainGuard adds the fields to the error with which plan refuses a null rowid, or a row outside its partition.
+func (e *Executor) explainGuard(err error, plan *compiledPlan) error {
+	switch failure, found := errors.AsType[*query.Error](err); {
+	case !found || failure.TableName != "" || failure.DataTypeName != "" || plan.target == nil:
+	case failure.Code == sqlstate.NotNullViolation && plan.target.RowidColumn != 0:
+		return e.getViolations().NewNotNullError(plan.target, plan.target.GetColumn(plan.target.RowidColumn), nil)
+	case failure.Code == sqlstate.CheckViolation && plan.partition != nil:
+		explained := *failure
+		explained.SchemaName, explained.TableName = e.names.scope.FindSchemaByOID(plan.partition.Schema).Name, plan.partition.Name
+		return &explained
 	}
 	return err
 }

@@ -46,7 +46,7 @@ func (p *printer) formatText(table *catalog.Relation, stored *catalog.Expression
 }
 
 func (p *printer) formatView(view *catalog.Relation) string {
-	if view.Query == nil {
+	if view.GetDefiningQuery() == nil {
 		return ""
 	}
 	statement, err := ddl.LoadView(p.scope.Database, p.values, view)
@@ -96,20 +96,41 @@ func formatOptions(options []string) string {
 	return " WITH (" + strings.Join(texts, ", ") + ")"
 }
 
-func (p *printer) formatIndex(index *catalog.Relation) string {
-	definition := index.Index
-	table, keys := p.scope.FindRelationByOID(definition.Table), make([]string, len(definition.Keys))
+// formatKeys returns each key of definition with its options.
+func (p *printer) formatKeys(definition *catalog.Index) []string {
+	keys := make([]string, len(definition.Keys))
 	for position := range definition.Keys {
 		key := &definition.Keys[position]
 		if keys[position] = p.formatKey(definition, key); key.Collation != 0 {
-			keys[position] += " COLLATE " + types.QuoteIdentifier(catalog.CollationNames[key.Collation])
+			keys[position] += " COLLATE " + types.QuoteIdentifier(p.scope.ListCollations()[key.Collation])
 		}
 		if _, isDefault := p.findOperatorClass(definition, key); !isDefault {
 			keys[position] += " " + types.QuoteIdentifier(key.OperatorClass)
 		}
 		keys[position] += deparse.FormatOrder(key.IsDescending, key.HasNullsFirst)
 	}
-	tableName := selectValue(p.isPretty, p.scope.FormatRelation(table), p.scope.QualifyName(table.Schema, table.Name))
+	return keys
+}
+
+func (p *printer) formatExclusion(index *catalog.Relation) string {
+	definition, keys := index.Index, p.formatKeys(index.Index)
+	for position, operator := range definition.Operators {
+		keys[position] += " WITH " + operator
+	}
+	sql, table := "EXCLUDE USING "+definition.Method+" ("+strings.Join(keys, ", ")+")", p.scope.FindRelationByOID(definition.Table)
+	if len(definition.IncludedColumns) > 0 {
+		sql += " INCLUDE " + formatColumnNames(table, definition.IncludedColumns)
+	}
+	if sql += formatOptions(index.Options); definition.Predicate != nil {
+		sql += " WHERE (" + p.formatText(table, definition.Predicate) + ")"
+	}
+	return sql
+}
+
+func (p *printer) formatIndex(index *catalog.Relation) string {
+	definition := index.Index
+	table, keys := p.scope.FindRelationByOID(definition.Table), p.formatKeys(definition)
+	tableName := selectValue(table.Partitioning != nil, "ONLY ", "") + selectValue(p.isPretty, p.scope.FormatRelation(table), p.scope.QualifyName(table.Schema, table.Name))
 	sql := selectValue(definition.IsUnique, "CREATE UNIQUE INDEX ", "CREATE INDEX ") + types.QuoteIdentifier(index.Name) + " ON " + tableName +
 		" USING " + definition.Method + " (" + strings.Join(keys, ", ") + ")"
 	if len(definition.IncludedColumns) > 0 {
@@ -153,7 +174,9 @@ func (p *printer) formatConstraint(table *catalog.Relation, constraint *catalog.
 	columns := formatColumnNames(table, constraint.Columns)
 	switch key := constraint.ForeignKey; constraint.Kind {
 	case catalog.ConstraintCheck:
-		sql = "CHECK (" + p.formatText(table, constraint.Check) + ")"
+		sql = "CHECK (" + p.formatText(table, constraint.Check) + ")" + selectValue(constraint.IsNoInherit, " NO INHERIT", "")
+	case catalog.ConstraintExclusion:
+		sql = p.formatExclusion(p.scope.FindRelationByOID(constraint.Index))
 	case catalog.ConstraintNotNull:
 		sql = "NOT NULL " + columns[1:len(columns)-1]
 	case catalog.ConstraintForeignKey:

@@ -73,7 +73,7 @@ func init() {
 		return nil
 	})
 	implement("pg_get_ruledef", func(c *call) any {
-		if view, _ := c.scope.FindOwner(c.getOID(0)).(*catalog.Relation); view != nil && view.Query != nil && getRuleOID(view) == c.getOID(0) {
+		if view, _ := c.scope.FindOwner(c.getOID(0)).(*catalog.Relation); view != nil && view.GetDefiningQuery() != nil && getRuleOID(view) == c.getOID(0) {
 			c.isPretty = c.getFlag(1)
 			return "CREATE RULE \"_RETURN\" AS\n    ON SELECT TO " + c.scope.QualifyName(view.Schema, view.Name) + " DO INSTEAD " + c.formatView(view)
 		}
@@ -109,8 +109,8 @@ func init() {
 	implementPrivileges()
 	implementRowFunctions()
 	// No object of these kinds exists.
-	implementConstant(`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
-		pg_get_statisticsobjdef_expressions pg_get_function_sqlbody pg_get_replica_identity_index pg_partition_root pg_statistics_obj_is_visible`, nil)
+	implementConstant(`pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
+		pg_get_statisticsobjdef_expressions pg_get_function_sqlbody pg_get_replica_identity_index pg_statistics_obj_is_visible`, nil)
 	implementConstant("pg_is_in_recovery", false)
 	implement("pg_my_temp_schema", func(c *call) any { return c.scope.TemporarySchema })
 	implement("pg_is_other_temp_schema", func(c *call) any {
@@ -150,6 +150,9 @@ func formatStoredExpression(c *call) any {
 	table := c.findRelation(1)
 	if c.isPretty = c.getFlag(2); table == nil && c.getOID(1) != 0 {
 		return nil
+	}
+	if table != nil && table.Bound != nil && c.getText(0) == table.Bound.String() {
+		return c.getText(0)
 	}
 	texts := strings.Split(c.getText(0), expressionSeparator)
 	for index, sql := range texts {
@@ -281,9 +284,6 @@ func implementNames() {
 }
 
 func implementRowFunctions() {
-	builtin.ImplementRows("pg_partition_ancestors pg_partition_tree", func(*builtin.Call, []query.Value) (builtin.RowSource, error) {
-		return iterateRows(nil), nil
-	})
 	builtin.ImplementRows("pg_available_extensions", func(*builtin.Call, []query.Value) (builtin.RowSource, error) {
 		var rows [][]query.Value
 		for _, available := range catalog.AvailableExtensions {

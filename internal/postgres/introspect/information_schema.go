@@ -19,7 +19,7 @@ func init() {
 	})
 	define("tables", onCatalog, func(b *builder) {
 		for _, relation := range b.listRelations() {
-			if isTable := relation.Kind == catalog.KindTable; isTable || relation.Kind == catalog.KindView {
+			if isTable := relation.GetVisibleKind() == catalog.KindTable; isTable || relation.Kind == catalog.KindView {
 				b.addRow("table_type", selectValue(b.scope.IsTemporary(relation), "LOCAL TEMPORARY", selectValue(isTable, "BASE TABLE", "VIEW")), "is_insertable_into", isTable, "is_typed", false)
 				b.setName("table", relation, relation.Name)
 			}
@@ -28,7 +28,7 @@ func init() {
 	define("views", onSearchPath, func(b *builder) {
 		for _, view := range b.listRelations() {
 			if view.Kind == catalog.KindView {
-				b.addRow("view_definition", b.formatView(view), "check_option", "NONE", "is_updatable", false, "is_insertable_into", false,
+				b.addRow("view_definition", b.formatView(view), "check_option", cmp.Or(view.CheckOption, "NONE"), "is_updatable", false, "is_insertable_into", false,
 					"is_trigger_updatable", false, "is_trigger_deletable", false, "is_trigger_insertable_into", false)
 				b.setName("table", view, view.Name)
 			}
@@ -48,7 +48,7 @@ func init() {
 	define("columns", onSearchPath, func(b *builder) {
 		for _, relation := range b.listRelations() {
 			for _, column := range relation.ListColumns() {
-				if relation.Kind != catalog.KindSequence {
+				if relation.Kind != catalog.KindSequence && relation.Materialization == nil {
 					addColumn(b, relation, column)
 				}
 			}
@@ -96,7 +96,7 @@ func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
 	b.setName("table", relation, relation.Name)
 	b.setTypeColumns(dataType, column.Modifier)
 	if collation := b.getCollation(column); collation != 0 && collation != types.Text.CollationOID {
-		b.setColumns("collation_catalog", b.scope.Name, "collation_schema", "pg_catalog", "collation_name", catalog.CollationNames[collation])
+		b.setColumns("collation_catalog", b.scope.Name, "collation_schema", "pg_catalog", "collation_name", b.scope.ListCollations()[collation])
 	}
 	if column.Identity != "" {
 		s := b.scope.FindRelationByOID(column.IdentitySequence).Sequence
@@ -171,7 +171,7 @@ func addTableConstraints(b *builder) {
 	kinds := map[catalog.ConstraintKind]string{
 		catalog.ConstraintForeignKey: "FOREIGN KEY", catalog.ConstraintPrimaryKey: "PRIMARY KEY", catalog.ConstraintUnique: "UNIQUE",
 	}
-	for _, c := range b.listConstraints() {
+	for _, c := range slices.DeleteFunc(b.listConstraints(), func(c catalog.TableConstraint) bool { return c.Kind == catalog.ConstraintExclusion }) {
 		b.addConstraintRow(c, "constraint_type", cmp.Or(kinds[c.Kind], "CHECK"), "is_deferrable", c.IsDeferrable, "initially_deferred", c.IsInitiallyDeferred,
 			"enforced", true)
 		if c.Kind == catalog.ConstraintUnique {
@@ -184,7 +184,7 @@ func addTableConstraints(b *builder) {
 func addKeyColumns(b *builder) {
 	for _, c := range b.listConstraints() {
 		for index, number := range c.Columns {
-			if c.Index == 0 {
+			if c.Index == 0 || c.Kind == catalog.ConstraintExclusion {
 				break
 			}
 			b.addConstraintRow(c, "column_name", c.Table.GetColumn(number).Name, "ordinal_position", index+1)

@@ -30,6 +30,7 @@ var keysByTable = map[string][]tableKey{
 	"pg_index":       {{"indexrelid", locateByOID}, {"indrelid", locateDependents}},
 	"pg_constraint":  {{"oid", locateByOID}, {"conrelid", locateByOID}, {"confrelid", locateDependents}, {"conname", locateByConstraint}},
 	"pg_type":        {{"oid", locateByOID}, {"typname", locateByName}},
+	"pg_inherits":    {{"inhrelid", locateByOID}, {"inhparent", locateDependents}},
 	"pg_enum":        {{"enumtypid", locateByOID}},
 	"pg_sequence":    {{"seqrelid", locateByOID}},
 	"pg_rewrite":     {{"oid", locateByOID}, {"ev_class", locateByOID}},

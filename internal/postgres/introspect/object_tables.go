@@ -80,7 +80,7 @@ func init() {
 	define("pg_settings", onSession, addSettings)
 	define("pg_tables", onCatalog, func(b *builder) {
 		for _, table := range b.listRelations() {
-			if table.Kind == catalog.KindTable {
+			if table.GetVisibleKind() == catalog.KindTable {
 				b.addRow("schemaname", b.getSchemaName(table), "tablename", table.Name, "tableowner", b.getOwnerName(table),
 					"hasindexes", len(b.scope.ListIndexes(table.OID)) > 0, "hasrules", false, "hastriggers", b.hasTriggers(table), "rowsecurity", false)
 			}
@@ -109,6 +109,30 @@ func init() {
 				b.addRow("schemaname", b.getSchemaName(view), "viewname", view.Name, "viewowner", b.getOwnerName(view), "definition", b.formatView(view))
 			}
 		}
+	})
+	define("pg_matviews", onSearchPath, func(b *builder) {
+		for _, view := range b.listRelations() {
+			if view.Materialization != nil {
+				b.addRow("schemaname", b.getSchemaName(view), "matviewname", view.Name, "matviewowner", b.getOwnerName(view),
+					"hasindexes", len(b.scope.ListIndexes(view.OID)) > 0, "ispopulated", !view.IsUnpopulated, "definition", b.formatView(view))
+			}
+		}
+	})
+	define("pg_collation", onCatalog, func(b *builder) {
+		const anyEncoding = -1
+		for _, name := range b.scope.LinguisticCollations {
+			locale, isICU := strings.CutSuffix(name, "-x-icu")
+			b.addRow("oid", b.scope.FindCollation(name), "collname", name, "collnamespace", catalog.SystemSchemaOID, "collowner", catalog.OwnerOID,
+				"collprovider", selectValue(isICU, "i", "c"), "collisdeterministic", true, "collencoding", selectValue(isICU, anyEncoding, utf8Encoding),
+				selectValue(isICU, "colllocale", "collcollate"), locale)
+		}
+	})
+	define("pg_stat_activity", onSession, func(b *builder) {
+		current := b.session.GetSettings()
+		application, _ := current.FindValue("application_name")
+		b.addRow("datid", b.scope.OID, "datname", b.scope.Name, "pid", b.session.GetProcessID(), "usesysid", b.scope.Actor.Role, "usename", current.User,
+			"application_name", query.NewText(application), "state", "active", "backend_type", "client backend")
+		b.session.AddWarning("pg_stat_activity shows only the current session")
 	})
 	define("pg_indexes", onSearchPath, func(b *builder) {
 		for _, index := range b.listUserRelations(catalog.KindIndex) {

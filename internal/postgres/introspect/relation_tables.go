@@ -42,9 +42,9 @@ func init() {
 		}
 	})
 	define("pg_rewrite", onCatalog, func(b *builder) {
-		for _, view := range b.listUserRelations(catalog.KindView) {
+		for _, view := range slices.DeleteFunc(b.listRelations(), func(view *catalog.Relation) bool { return view.GetDefiningQuery() == nil }) {
 			b.addRow("oid", getRuleOID(view), "rulename", "_RETURN", "ev_class", view.OID, "ev_type", "1", "ev_enabled", "O", "is_instead", true,
-				"ev_qual", "<>", "ev_action", view.Query.SQL)
+				"ev_qual", "<>", "ev_action", view.GetDefiningQuery().SQL)
 		}
 	})
 }
@@ -73,10 +73,16 @@ func addClasses(b *builder) {
 		}
 		b.addRow("oid", relation.OID, "relname", relation.Name, "relnamespace", relation.Schema, "reltype", relation.RowType, "relowner", relation.GetOwner(), "relacl", b.formatACL(relation, relation.ACL),
 			"relfilenode", relation.Storage, "reltuples", -1.0, "relhasindex", len(b.scope.ListIndexes(relation.OID)) > 0, "relpersistence", b.getPersistence(relation),
-			"relkind", string(relation.Kind), "relnatts", len(b.listAttributes(relation)), "relchecks", checkCount, "relhasrules", relation.Kind == catalog.KindView,
-			"relhastriggers", b.hasTriggers(relation), "relispopulated", true, "relreplident", "n", "reloptions", relation.Options)
+			"relkind", string(getKind(b.scope, relation)), "relnatts", len(b.listAttributes(relation)), "relchecks", checkCount, "relhasrules", relation.GetDefiningQuery() != nil,
+			"relhastriggers", b.hasTriggers(relation), "relispopulated", !relation.IsUnpopulated, "relispartition", isPartition(relation), "relhassubclass", len(listChildren(b.scope, relation)) > 0, "relreplident", "n", "reloptions", relation.Options)
+		if relation.Kind == catalog.KindView && relation.CheckOption != "" {
+			b.setColumns("reloptions", append(slices.Clip(relation.Options), "check_option="+strings.ToLower(relation.CheckOption)))
+		}
+		if relation.Bound != nil {
+			b.setColumns("relpartbound", relation.Bound.String())
+		}
 		if relation.Kind == catalog.KindTable {
-			b.setColumns("relam", catalog.AccessMethodOIDs["heap"], "relreplident", selectValue(relation.IsSystem(), "n", "d"))
+			b.setColumns("relam", selectValue(relation.Partitioning != nil, 0, catalog.AccessMethodOIDs["heap"]), "relreplident", selectValue(relation.IsSystem(), "n", "d"))
 		} else if relation.Index != nil {
 			b.setColumns("relam", catalog.AccessMethodOIDs[relation.Index.Method])
 		}
@@ -124,7 +130,8 @@ func addAttributes(b *builder) {
 			columns = slices.Concat(systemColumns, columns)
 		}
 		for _, column := range columns {
-			b.addRow("attrelid", relation.OID, "attname", column.Name, "attnum", column.Number, "atttypmod", column.Modifier, "attislocal", true)
+			b.addRow("attrelid", relation.OID, "attname", column.Name, "attnum", column.Number, "atttypmod", column.Modifier, "attislocal", !column.IsInherited,
+				"attinhcount", b.countParents(relation, func(parent *catalog.Relation) bool { return parent.FindColumn(column.Name) != nil }))
 			if column.IsDropped {
 				b.setColumns("attisdropped", true, "attalign", "i", "attstorage", "p")
 				continue
@@ -171,7 +178,7 @@ func addIndexes(b *builder) {
 		}
 		constraint := b.scope.FindRelationByOID(definition.Table).FindIndexConstraint(index.OID)
 		b.addRow("indexrelid", index.OID, "indrelid", definition.Table, "indnatts", len(attributes), "indnkeyatts", len(definition.Keys),
-			"indisunique", definition.IsUnique, "indisprimary", definition.IsPrimary, "indimmediate", constraint == nil || !constraint.IsDeferrable,
+			"indisunique", definition.IsUnique, "indisprimary", definition.IsPrimary, "indisexclusion", definition.Operators != nil, "indimmediate", constraint == nil || !constraint.IsDeferrable,
 			"indnullsnotdistinct", definition.HasEqualNulls, "indisvalid", true, "indisready", true,
 			"indislive", true, "indkey", append(columns, definition.IncludedColumns...), "indcollation", collations, "indclass", classes,
 			"indoption", options, "indexprs", strings.Join(expressions, expressionSeparator))
@@ -209,7 +216,8 @@ func addConstraints(b *builder) {
 	for _, c := range b.listConstraints() {
 		b.addRow("oid", c.OID, "conname", c.Name, "connamespace", c.Table.Schema, "contype", string(c.Kind), "condeferrable", c.IsDeferrable,
 			"condeferred", c.IsInitiallyDeferred, "conenforced", true, "convalidated", !c.IsNotValid, "conrelid", c.Table.OID, "conindid", c.Index,
-			"confupdtype", " ", "confdeltype", " ", "confmatchtype", " ", "conislocal", true, "connoinherit", c.Index != 0, "conkey", c.Columns)
+			"confupdtype", " ", "confdeltype", " ", "confmatchtype", " ", "connoinherit", c.Index != 0 && c.Table.Partitioning == nil || c.IsNoInherit, "conkey", c.Columns)
+		b.setConstraintInheritance(c)
 		if c.Check != nil {
 			b.setColumns("conbin", c.Check.SQL)
 		}
@@ -280,7 +288,7 @@ func addRelationDependencies(b *builder, relation *catalog.Relation) {
 		if constraint := b.scope.FindRelationByOID(definition.Table).FindIndexConstraint(relation.OID); constraint != nil {
 			b.addDependency(self, address{constraintClass, constraint.OID, 0}, "i")
 		} else {
-			b.addReferences(self, definition.ListReferences(), definition.Table, "a")
+			b.addReferences(self, slices.DeleteFunc(definition.ListReferences(), func(used catalog.Reference) bool { return used.OID == definition.Parent }), definition.Table, "a")
 		}
 		return
 	}
@@ -293,10 +301,13 @@ func addRelationDependencies(b *builder, relation *catalog.Relation) {
 	}
 	b.addDependency(address{typeClass, relation.RowType, 0}, self, "i")
 	b.addDependency(address{typeClass, relation.RowType + 1, 0}, address{typeClass, relation.RowType, 0}, "i")
-	if relation.Query != nil {
+	for _, parent := range relation.Parents {
+		b.addDependency(self, address{relationClass, parent, 0}, selectValue(relation.Bound != nil, "a", "n"))
+	}
+	if relation.GetDefiningQuery() != nil {
 		rule := address{ruleClass, getRuleOID(relation), 0}
 		b.addDependency(rule, self, "i")
-		b.addReferences(rule, relation.Query.References, 0, "")
+		b.addReferences(rule, relation.GetDefiningQuery().References, 0, "")
 	}
 	for _, column := range relation.ListColumns() {
 		attribute := address{relationClass, relation.OID, column.Number}

@@ -18,6 +18,8 @@ type Session interface {
 	GetScope() catalog.Scope
 	GetCatalog() *catalog.Catalog
 	GetSettings() *query.Settings
+	GetProcessID() int64
+	AddWarning(message string)
 	// QueryRow returns the first row of a query in SQLite's dialect, or nil.
 	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)
 }
@@ -81,7 +83,7 @@ func (r Resolver) resolveSimpleName(referenceType *types.Type, name string) (typ
 		}
 		return 0, query.NewSQLError(sqlstate.UndefinedObject, `role "%s" does not exist`, name)
 	case types.Regcollation:
-		for oid, known := range catalog.CollationNames {
+		for oid, known := range r.Scope.ListCollations() {
 			if known == name {
 				return oid, nil
 			}
@@ -129,8 +131,8 @@ func (r Resolver) FormatObject(referenceType *types.Type, oid types.OID) string 
 		return types.QuoteIdentifier(scope.FindSchemaByOID(oid).Name)
 	case referenceType == types.Regrole:
 		return selectValue(getRoleName(scope, oid) != "", types.QuoteIdentifier(getRoleName(scope, oid)), "")
-	case referenceType == types.Regcollation && catalog.CollationNames[oid] != "":
-		return types.QuoteIdentifier(catalog.CollationNames[oid])
+	case referenceType == types.Regcollation && r.Scope.ListCollations()[oid] != "":
+		return types.QuoteIdentifier(r.Scope.ListCollations()[oid])
 	case (referenceType == types.Regproc || referenceType == types.Regprocedure) && scope.FindRoutineByOID(oid) != nil:
 		return formatRoutineReference(scope, scope.FindRoutineByOID(oid), referenceType == types.Regprocedure)
 	case referenceType == types.Regproc && function != nil && len(builtin.FindFunctions(function.Name)) > 1:

@@ -24,6 +24,7 @@ type use struct {
 
 type checker struct {
 	scope        catalog.Scope
+	filled       catalog.OID
 	uses         []*use
 	usesBySource map[*ir.Source]*use
 	// isCallChecked spares a call in a view the check of its schema.
@@ -33,10 +34,15 @@ type checker struct {
 
 // CheckStatement returns the error for the first privilege that the actor of scope lacks, or nil.
 func CheckStatement(scope catalog.Scope, statement *ir.Statement) error {
-	if !scope.Actor.IsRestricted() {
-		return nil
+	return CheckFilling(scope, statement, 0)
+}
+
+// CheckFilling is CheckStatement, but permits writing the table with the OID filled, even if it is a materialized view.
+func CheckFilling(scope catalog.Scope, statement *ir.Statement, filled catalog.OID) error {
+	if err := checkUses(scope.Database, statement, filled); err != nil || !scope.Actor.IsRestricted() {
+		return err
 	}
-	c := &checker{scope: scope, usesBySource: map[*ir.Source]*use{}, isCallChecked: map[*ir.Call]bool{}}
+	c := &checker{scope: scope, filled: filled, usesBySource: map[*ir.Source]*use{}, isCallChecked: map[*ir.Call]bool{}}
 	c.newWalker(scope.Actor, false).WalkStatement(statement)
 	for _, used := range c.uses {
 		if !used.isInView {
@@ -51,7 +57,11 @@ func CheckStatement(scope catalog.Scope, statement *ir.Statement) error {
 
 func (c *checker) addError(err error) { c.err = cmp.Or(c.err, err) }
 
+// getOwner returns the actor for the inside of a view or a function.
 func (c *checker) getOwner(object catalog.Securable) *catalog.Actor {
+	if view, isRelation := object.(*catalog.Relation); isRelation && view.UsesInvoker {
+		return c.scope.Actor
+	}
 	return c.scope.Actor.Roles.NewActor(c.scope.Database, object.GetHeader().GetOwner())
 }
 
@@ -142,32 +152,50 @@ func listAssignedColumns(assignments []ir.Assignment) (numbers []int) {
 	return numbers
 }
 
+// listActions returns the parts of write that each need one privilege.
+func listActions(write *ir.Write) (actions []ir.MergeAction) {
+	if write.OnConflict != nil && write.OnConflict.Excluded != nil {
+		actions = append(actions, ir.MergeAction{Verb: ir.Update, Assignments: write.OnConflict.Assignments})
+	}
+	if write.Verb != ir.Merge {
+		return append(actions, ir.MergeAction{Verb: write.Verb, Assignments: write.Assignments, ListedColumns: write.ListedColumns})
+	}
+	return slices.DeleteFunc(slices.Clone(write.Actions), func(action ir.MergeAction) bool { return action.Verb == "" })
+}
+
 func (c *checker) checkWrite(write *ir.Write) {
-	target, required := c.usesBySource[write.Target], privilegesByVerb[write.Verb]
+	target, actions := c.usesBySource[write.Target], listActions(write)
 	table := write.Target.Relation
-	if target.isTarget = true; len(write.Views) > 0 {
+	if target.isTarget = len(actions) > 0; table.OID == c.filled {
+		return
+	} else if len(write.Views) > 0 {
 		c.addError(c.scope.CheckSchemaUsage(write.Views[0]))
 	}
 	// The tree no longer tells which columns of a view the statement uses, so it needs privileges on the whole view.
 	for _, view := range write.Views {
-		if c.addError(target.actor.CheckPrivilege(view, required)); len(target.readColumns) > 0 {
+		for _, action := range actions {
+			c.addError(target.actor.CheckPrivilege(view, privilegesByVerb[action.Verb]))
+		}
+		if len(target.readColumns) > 0 && (write.Verb != ir.Insert || write.Returning != nil || write.OnConflict != nil) {
 			c.addError(target.actor.CheckPrivilege(view, catalog.PrivilegeSelect))
 		}
 		target.actor, target.isInView = c.getOwner(view), true
 	}
-	numbers := listAssignedColumns(write.Assignments)
-	for _, column := range write.ListedColumns {
-		numbers = append(numbers, column.Number)
+	for _, action := range actions {
+		var numbers []int
+		if action.Verb == ir.Update {
+			numbers = listAssignedColumns(action.Assignments)
+		}
+		for _, column := range action.ListedColumns {
+			numbers = append(numbers, column.Number)
+		}
+		c.addError(target.actor.CheckColumnPrivilege(table, privilegesByVerb[action.Verb], numbers...))
 	}
-	c.addError(target.actor.CheckColumnPrivilege(table, required, numbers...))
 	if conflict := write.OnConflict; conflict != nil {
 		for _, arbiter := range conflict.Arbiters {
 			for _, key := range arbiter.Keys {
 				c.newWalker(target.actor, target.isInView).WalkExpr(key)
 			}
-		}
-		if conflict.Excluded != nil {
-			c.addError(target.actor.CheckColumnPrivilege(table, catalog.PrivilegeUpdate, listAssignedColumns(conflict.Assignments)...))
 		}
 	}
 }

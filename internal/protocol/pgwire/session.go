@@ -23,8 +23,6 @@ func (c *connection) executeSessionCommand(run *execution) (err error) {
 		return c.executePrepared(run)
 	case command.KindFetch:
 		return c.executeFetch(run)
-	case command.KindAdvisoryLock:
-		return c.executeLockCall(run)
 	case command.KindCopyFrom:
 		return c.executeCopyFrom(run)
 	case command.KindEmpty:

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/postgres/scan"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sequence"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
@@ -206,4 +207,17 @@ func bindValues(statement *sqlite.Statement, values []query.Value) (err error) {
 		err = statement.Bind(index, &values[index])
 	}
 	return err
+}
+
+// LockValue implements engine.Connection.
+func (c *postgresConnection) LockValue(name string, hash uint64) error {
+	s := c.session
+	key := s.Changes.GetTable(name).GetLockKey()&rowlock.TableMask | rowlock.Key(hash)&^rowlock.TableMask
+	if s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeExclusive}); s.Locker == nil {
+		return nil
+	}
+	if err := s.Locker.LockRows(LockRequest{Keys: []rowlock.Key{key}, Mode: rowlock.ModeExclusive}); err != nil {
+		return engine.DeliveryError{Cause: err}
+	}
+	return nil
 }

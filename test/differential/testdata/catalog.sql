@@ -32,4 +32,5 @@ SELECT viewname, definition FROM pg_views WHERE schemaname = 'billing';
 SELECT to_regclass('missing') IS NULL, to_regclass('billing.invoice')::text, to_regtype('billing.state[]')::text, 'int'::regtype::text, current_schemas(true);
 SELECT 'missing'::regclass;
 -- refused
-SELECT * FROM pg_stat_activity;
+SELECT * FROM pg_stat_bgwriter;
+SELECT state, backend_type, datname = current_database(), usename = current_user FROM pg_stat_activity WHERE pid = pg_backend_pid();

@@ -128,7 +128,6 @@ ALTER TABLE truck DISABLE TRIGGER ALL;
 INSERT INTO truck VALUES (3, 99);
 ALTER TABLE truck ENABLE TRIGGER ALL;
 INSERT INTO truck VALUES (4, 99);
--- refused
 UPDATE ranking SET rank = 3 - rank;
 create table upserted(id int primary key, v int not null check (v>0), w int unique, x int unique);
 insert into upserted values (1,1,1,1),(2,2,2,2);
@@ -140,3 +139,16 @@ insert into upserted values (9,3,9,1) on conflict (w) do update set x=2;
 insert into upserted values (1,3,9,9) on conflict (w) do update set x=2;
 insert into upserted values (9,3,9,1) on conflict (id) do update set x=2;
 insert into upserted values (1,3,9,9) on conflict (id) do update set v=null;
+CREATE TABLE action_parent (id int PRIMARY KEY);
+CREATE TABLE nulled_first (id int REFERENCES action_parent ON DELETE SET NULL REFERENCES action_parent ON DELETE CASCADE);
+CREATE TABLE deleted_first (id int REFERENCES action_parent ON DELETE CASCADE, CONSTRAINT a FOREIGN KEY (id) REFERENCES action_parent ON DELETE SET NULL);
+INSERT INTO action_parent VALUES (1);
+INSERT INTO nulled_first VALUES (1);
+INSERT INTO deleted_first VALUES (1);
+DELETE FROM action_parent;
+SELECT (SELECT count(*) FROM nulled_first), (SELECT count(*) FROM deleted_first);
+CREATE TABLE collated (name text COLLATE "sv-x-icu" UNIQUE);
+INSERT INTO collated VALUES ('ä'), ('z');
+SELECT name, (SELECT collation_name FROM information_schema.columns WHERE table_name = 'collated') FROM collated WHERE name = 'ä';
+-- refused
+SELECT name FROM collated ORDER BY name;

@@ -56,8 +56,6 @@ const (
 	KindCopyFrom
 	KindListen
 	KindUnlisten
-	// KindAdvisoryLock is a SELECT of only one call of an advisory lock function.
-	KindAdvisoryLock
 )
 
 // Command is one classified statement.

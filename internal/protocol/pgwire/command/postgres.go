@@ -29,8 +29,6 @@ type PostgresCommand struct {
 	// Copy is set for COPY. COPY TO has KindSQL.
 	Copy *copyformat.Options
 
-	// Lock is set for KindAdvisoryLock.
-	Lock *LockCall
 	// Operands holds the type names of KindPrepare, or the arguments of KindExecute.
 	Operands []string
 	// IsHoldable and IsBinary are the options of KindDeclare.
@@ -49,9 +47,6 @@ func ParsePostgres(statement string) (Command, error) {
 	case statement == "":
 		return Command{Kind: KindEmpty}, nil
 	case verb.Is("SELECT"):
-		if command, found := parseLockCall(p, statement); found {
-			return command, nil
-		}
 		if command = p.parseCalls(); !p.isComplete() {
 			return classifyPostgresSQL(statement)
 		}
@@ -292,4 +287,4 @@ func (p *parser) parseRowCount() int64 {
 }
 
 // HasInnerQuery reports whether c is a session command whose parameters belong to the query in c.SQL.
-func (c *Command) HasInnerQuery() bool { return c.Kind == KindDeclare || c.Kind == KindAdvisoryLock }
+func (c *Command) HasInnerQuery() bool { return c.Kind == KindDeclare }
