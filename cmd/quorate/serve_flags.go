@@ -27,18 +27,18 @@ const defaultDataDirectory = "quorate-data"
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 type serveFlags struct {
-	config                       server.Config
-	archive                      serveArchiveFlags
-	nodeID                       string
-	peerTLS                      security.PeerTLSOptions
-	clientTLS                    security.ServerTLSOptions
-	adminPasswordFile            string
-	logLevel, logFormat          string
-	memoryPlan                   memory.Plan
-	memoryMiB                    int64
-	cacheMiB, maxLogMiB          int64
-	checkpointRate, snapshotRate int64
-	diskReserveMiB               uint32
+	config                          server.Config
+	archive                         serveArchiveFlags
+	nodeID                          string
+	peerTLS                         security.PeerTLSOptions
+	clientTLS                       security.ServerTLSOptions
+	adminPasswordFile               string
+	logLevel, logFormat             string
+	memoryPlan                      memory.Plan
+	memoryMiB                       int64
+	cacheMiB, maxLogMiB, maxFeedMiB int64
+	checkpointRate, snapshotRate    int64
+	diskReserveMiB                  uint32
 }
 
 func addRuntimeDirectoryFlag(flags *pflag.FlagSet, directory *string) {
@@ -81,6 +81,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, "all memory of the node (default: the cgroup's limit, or else half of the host's memory)")
 	flags.Int64Var(&f.cacheMiB, "cache-mib", 0, "the page cache's share of --memory-mib (default: what requests do not need)")
 	flags.Int64Var(&f.maxLogMiB, "max-log-mib", 1024, "log retained for absent or slow members")
+	flags.Int64Var(&f.maxFeedMiB, "max-feed-mib", 4096, "changes retained for consumers of the change feed that are behind")
 	flags.Int64Var(&f.checkpointRate, "checkpoint-mib-per-second",
 		pagestore.DefaultCheckpointBytesPerSecond>>20, "disk write rate of checkpoints")
 	flags.Int64Var(&f.snapshotRate, "snapshot-mib-per-second", 0,
@@ -155,6 +156,7 @@ func (f *serveFlags) resolveTuning() error {
 		bytes              *int64
 	}{
 		{"--max-log-mib", f.maxLogMiB, 1, &config.Tuning.MaxLogBytes},
+		{"--max-feed-mib", f.maxFeedMiB, 16, &config.MaxFeedBytes},
 		{"--checkpoint-mib-per-second", f.checkpointRate, 1, &config.Tuning.CheckpointBytesPerSecond},
 		{"--snapshot-mib-per-second", f.snapshotRate, 0, &config.Tuning.SnapshotBytesPerSecond},
 	} {

@@ -29,6 +29,8 @@ type Config struct {
 	Archive         archiver.Options
 	PeerTLS         *tls.Config
 	PeerCAFile      string // It is empty unless PeerTLS uses an operator's CA.
+	// MaxFeedBytes limits the changes that the node retains for the slots of the change feed.
+	MaxFeedBytes int64
 	// PreferredLeaderZone is the zone that leads unless another is faster. It may be empty.
 	PreferredLeaderZone string
 	// AcceptDataLoss lets a node serve although its log is known to have lost entries that no peer can supply.

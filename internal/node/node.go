@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/consensus/replicator"
 	"quorate/internal/node/advisory"
+	"quorate/internal/node/changefeed"
 	"quorate/internal/node/health"
 	"quorate/internal/node/notification"
 	"quorate/internal/node/router"
@@ -49,6 +51,7 @@ type Node struct {
 	*userAdministration
 
 	AdvisoryLocks *advisory.Service
+	Changes       *changefeed.Service
 	// Notifications and TemporarySchemas serve LISTEN and temporary tables in PostgreSQL databases.
 	Notifications    *notification.Dispatcher
 	TemporarySchemas *temporary.Service
@@ -118,7 +121,7 @@ func Open(config Config, peerListener net.Listener) (*Node, error) {
 	n.health = n.newHealthService()
 	n.logAges.judgeLogAge()
 	n.router.ObserveCommit(n.machine.Store.LastCheckpoint().Index)
-	if err := errors.Join(err, n.disks.measureDiskSpace(), n.archives.openArchiver()); err != nil {
+	if err := errors.Join(err, n.disks.measureDiskSpace(), n.archives.openArchiver(), n.openChangeFeed()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.warnAboutAutomaticBootstrap()
@@ -176,6 +179,15 @@ func (n *Node) createRouter() {
 	n.machine.Transactions.WaitForOrigins = n.locks.waitForLockOrigins
 }
 
+func (n *Node) openChangeFeed() (err error) {
+	n.Changes, err = changefeed.Open(changefeed.Config{
+		Self: n.self.Incarnation(), Directory: filepath.Join(n.config.DataDirectory, "feed"), Replicator: n.replicator, Machine: n.machine, Router: n.router,
+		MaxRetainedBytes: n.config.MaxFeedBytes, GetHeadroomBytes: func() int64 { return n.disks.status.Load().HeadroomBytes },
+		GetPeerClient: n.getRelayClient, WaitForLeaderState: n.waitForLeaderState, Logger: n.config.Logger,
+	})
+	return err
+}
+
 // Run takes part in the cluster until ctx ends or the node fails.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -186,7 +198,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return n.replicator.Run(ctx)
 	})
 	for _, run := range []func(context.Context) error{
-		n.machine.Run, n.AdvisoryLocks.Run, n.Notifications.Run, n.TemporarySchemas.Run, n.memberRelay.run, n.userAdministration.run,
+		n.machine.Run, n.Changes.Run, n.AdvisoryLocks.Run, n.Notifications.Run, n.TemporarySchemas.Run, n.memberRelay.run, n.userAdministration.run,
 		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
 		n.fences.run, n.logAges.run, n.lostPages.run, logScrubber{n.subsystems}.run,
 	} {

@@ -20,11 +20,16 @@ const (
 	ReasonWrongCluster
 	// ReasonKeyTime refuses a write because the time in its idempotency key is malformed or too far ahead.
 	ReasonKeyTime
+	// ReasonPositionLost refuses a position of the change feed from which no stream can continue.
+	ReasonPositionLost
+	// ReasonPartiallyExecuted fails a batched statement whose earlier batches have changed rows.
+	ReasonPartiallyExecuted
 )
 
 var namesByReason = map[Reason]string{
 	ReasonKeyReuse: api.ReasonKeyReuse, ReasonLateRetry: api.ReasonLateRetry, ReasonWrongCluster: api.ReasonWrongCluster,
-	ReasonKeyTime: api.ReasonKeyTime,
+	ReasonKeyTime: api.ReasonKeyTime, ReasonPositionLost: api.ReasonPositionLost,
+	ReasonPartiallyExecuted: api.ReasonPartiallyExecuted,
 }
 
 // String returns the name under which clients see r, which is empty for ReasonNone.

@@ -47,6 +47,7 @@ func BuildRecovery(
 	}
 	if previous.NeedsRelease060() {
 		view.BeginTimeline(xxh3.Hash(clusterID[:]))
+		view.Timelines[len(view.Timelines)-1].StartIndex++ // The view reuses the index of an entry that has taken effect.
 	}
 	checkpoint.View = membership.EncodeView(view)
 	hardState := &raft.HardState{Term: max(term, checkpoint.Term), ClusterID: clusterID}

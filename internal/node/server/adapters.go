@@ -39,6 +39,7 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 		GetLongWrite: member.GetLongWrite, ListJobs: member.ListLocalJobs, RecordCall: member.RecordClientCall,
 	})
 	guarded := &access.Node{Node: registry, Queries: registry, Jobs: member, Audit: auditLog, LogsLiterals: config.LogsLiterals}
+	changes := access.Changes{Changes: member.Changes, Node: guarded}
 	collectors := append(auditLog.Collectors(), registry.NewCollector())
 	if config.ClientTLS != nil {
 		collectors = append(collectors, newExpiryGauge(config.ClientTLS))
@@ -47,7 +48,7 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 	return []adapter{
 		httpapi.NewServer(guarded, httpapi.Options{
 			TLSConfig: config.ClientTLS, MetricsHandler: member.NewMetricsHandler(collectors...), Logger: logger, Audit: auditLog, Logins: logins,
-			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member, Queries: guarded, Jobs: guarded,
+			MaxConnections: config.MaxConnections, LoopbackOnly: config.IsLoopbackOnly, Streams: member, Queries: guarded, Jobs: guarded, Changes: changes,
 		}),
 		pgwire.NewServer(guarded, pgwire.Options{
 			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, Logins: logins, MaxConnections: config.MaxConnections,

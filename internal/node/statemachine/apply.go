@@ -131,7 +131,7 @@ func (m *Machine) loadKeys() error {
 
 // applyCommitted applies one batch and reports whether further committed entries remain.
 func (m *Machine) applyCommitted() (hasMore bool, err error) {
-	if m.GetDamage() != nil {
+	if m.GetDamage() != nil || m.local.observation.isBehind() {
 		return false, nil
 	}
 	entries, reservedBytes := m.takeCommitted()

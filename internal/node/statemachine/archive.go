@@ -35,7 +35,7 @@ func (m *Machine) OpenExport(ctx context.Context, minimumIndex uint64) (*pagesto
 		if err != nil {
 			return nil, err
 		}
-		err = m.Store.Checkpoint(ctx, version)
+		err = m.writeCheckpoint(ctx, version, m.Store.Checkpoint)
 		version.Release()
 		if err != nil {
 			return nil, err

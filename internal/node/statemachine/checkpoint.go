@@ -31,7 +31,7 @@ func (m *Machine) runCheckpoints(ctx context.Context) error {
 			continue
 		}
 		version := m.Store.Acquire()
-		err := m.Store.Checkpoint(ctx, version)
+		err := m.writeCheckpoint(ctx, version, m.Store.Checkpoint)
 		version.Release()
 		if errors.Is(err, pagestore.ErrNoSpace) {
 			m.options.Logger.Warn("a checkpoint failed and will be repeated", "error", err)
@@ -54,7 +54,7 @@ func (m *Machine) forceCheckpoint(ctx context.Context, minimumIndex uint64) erro
 		return err
 	}
 	defer version.Release()
-	return m.Store.CheckpointUnpaced(ctx, version)
+	return m.writeCheckpoint(ctx, version, m.Store.CheckpointUnpaced)
 }
 
 // ReclaimLog writes a checkpoint at the speed of the disk, and compacts the log. The next regular checkpoint

@@ -19,7 +19,8 @@ type localDatabase struct {
 	accepted        *pagestore.Change
 	hasAppliedParts bool
 
-	proposer proposer // It is zero unless the writer runs.
+	observation observation
+	proposer    proposer // It is zero unless the writer runs.
 }
 
 func (d *localDatabase) DiscardSealed() error { return d.machine.Writer.Discard() }
@@ -42,7 +43,10 @@ func (d *localDatabase) RecordEntry(entry raft.Entry, header changeset.Header, v
 	if header.IsFinal && d.position.clusterVersion >= indexRunsClusterVersion {
 		d.position.indexRuns.recordChangeset(version, uint64(entry.Index))
 	}
+	isObservedEnd, err := d.observation.recordPart(entry, header)
 	switch {
+	case err != nil:
+		return err
 	case entry.Kind == raft.EntryView:
 		return d.recordView(entry.Data)
 	case entry.Kind == raft.EntryCommand && !header.IsFinal: // The parts of a large change must not accumulate in memory.
@@ -52,17 +56,22 @@ func (d *localDatabase) RecordEntry(entry raft.Entry, header changeset.Header, v
 			return err
 		}
 		d.machine.verifications.add(d.machine.Store.Acquire())
+	case isObservedEnd:
+		return d.Publish()
 	}
 	return nil
 }
 
 func (d *localDatabase) Publish() error {
+	d.observation.publishing.Lock()
+	defer d.observation.publishing.Unlock()
 	d.metadata = d.position.appendMetadata(d.metadata[:0])
 	if err := d.publishVersion(uint64(d.position.Index)); err != nil {
 		return err
 	}
 	d.accepted, d.hasAppliedParts = nil, false
 	d.machine.Database.RecordPublication(uint64(d.position.Index))
+	defer d.finishObservation()
 	return d.machine.Database.RefreshCatalog()
 }
 

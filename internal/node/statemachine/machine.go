@@ -209,6 +209,7 @@ func (m *Machine) loadCheckpoint() (err error) {
 	m.local.DropParts()
 	m.local.accepted = nil
 	m.pipeline.Restart(m.local.position.version)
+	defer m.local.restartObservation()
 	if err := m.Database.RefreshCatalog(); err != nil {
 		return err
 	}
@@ -243,6 +244,7 @@ func (m *Machine) Run(ctx context.Context) error {
 func (m *Machine) Close() error {
 	m.verifications.expire(time.Now().Add(verificationLifetime))
 	m.closeReplayer()
+	m.local.observation.releaseVersion()
 	m.Database.Close()
 	m.Jobs.Close()
 	m.Transactions.Close()

@@ -143,29 +143,35 @@ func (p *postgresRequest) WriteRow(row []query.Value) (err error) {
 	}
 	p.row, p.text = append(p.row[:0], row[:len(p.valueTypes)]...), p.text[:0]
 	for index, valueType := range p.valueTypes {
-		value, start := row[index], len(p.text)
-		isFinite := value.Kind() == query.KindReal && !math.IsInf(value.Real(), 0)
-		switch valueType {
-		case types.Bool, types.Int2, types.Int4, types.Int8, types.Bytea, types.Text, types.Varchar:
-			continue
-		}
-		if value.Kind() == query.KindNull || valueType == types.Float8 && isFinite {
-			continue
-		}
-		if valueType == nil {
-			text, _, _ := query.SplitFormatted(value)
-			p.row[index] = query.NewTextBytes(text)
-			continue
-		}
-		if p.text, err = valueType.AppendText(&p.formats, p.text, value); err != nil {
+		if p.row[index], p.text, err = convertPostgresValue(&p.formats, p.text, valueType, row[index]); err != nil {
 			return err
-		}
-		if p.row[index] = query.NewTextBytes(p.text[start:]); valueType == types.Float4 && isFinite {
-			shortest, _ := strconv.ParseFloat(string(p.text[start:]), 64)
-			p.row[index] = query.NewReal(shortest)
 		}
 	}
 	return p.ResultWriter.WriteRow(p.row)
+}
+
+// convertPostgresValue returns the value for JSON, whose text it may append to buffer. valueType is nil for a result of query.AppendFormatted.
+func convertPostgresValue(formats *types.Context, buffer []byte, valueType *types.Type, value query.Value) (_ query.Value, _ []byte, err error) {
+	start, isFinite := len(buffer), value.Kind() == query.KindReal && !math.IsInf(value.Real(), 0)
+	switch valueType {
+	case types.Bool, types.Int2, types.Int4, types.Int8, types.Bytea, types.Text, types.Varchar:
+		return value, buffer, nil
+	}
+	if value.Kind() == query.KindNull || valueType == types.Float8 && isFinite {
+		return value, buffer, nil
+	}
+	if valueType == nil {
+		text, _, _ := query.SplitFormatted(value)
+		return query.NewTextBytes(text), buffer, nil
+	}
+	if buffer, err = valueType.AppendText(formats, buffer, value); err != nil {
+		return value, nil, err
+	}
+	if valueType == types.Float4 && isFinite {
+		shortest, _ := strconv.ParseFloat(string(buffer[start:]), 64)
+		return query.NewReal(shortest), buffer, nil
+	}
+	return query.NewTextBytes(buffer[start:]), buffer, nil
 }
 
 // EndStatement implements query.ResultWriter.

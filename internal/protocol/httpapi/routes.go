@@ -82,6 +82,9 @@ func (s *Server) buildRoutes() map[string][]route {
 	if s.options.Jobs != nil {
 		routes = append(routes, buildJobRoutes(s.options.Jobs)...)
 	}
+	if s.options.Changes != nil {
+		routes = append(routes, s.buildChangeRoutes()...)
+	}
 	routesByPath := make(map[string][]route)
 	for _, route := range routes {
 		routesByPath[route.path] = append(routesByPath[route.path], route)

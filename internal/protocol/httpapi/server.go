@@ -40,6 +40,8 @@ type Options struct {
 	Queries service.Queries
 	// Jobs, if set, serves /cluster/jobs.
 	Jobs service.Jobs
+	// Changes, if set, serves /changes.
+	Changes service.Changes
 	// MaxConnections defaults to DefaultMaxConnections.
 	MaxConnections int
 	// LoopbackOnly states that the listener is on a loopback address. While the node needs no

@@ -1,7 +1,10 @@
 // Package change defines the events of the change feed, and their encoding. docs/change-feed.md has their meaning.
 package change
 
-import "quorate/internal/query"
+import (
+	"quorate/internal/query"
+	"slices"
+)
 
 // Kind is the type of an Event. The constants are persisted and cannot change.
 type Kind uint8
@@ -17,7 +20,7 @@ const (
 	KindInsert
 	KindUpdate
 	KindDelete
-	// KindProgress stands alone. It says that no further batch has an index up to its own.
+	// KindProgress says that every batch up to its index has ended.
 	KindProgress
 )
 
@@ -81,6 +84,13 @@ func (t *Table) GetQualifiedName() string {
 		return t.Name
 	}
 	return t.Schema + "." + t.Name
+}
+
+// IsPublished reports whether one of the publications with the given names includes the events of t with kind.
+func (t *Table) IsPublished(names []string, kind Kind) bool {
+	return slices.ContainsFunc(t.Publications, func(publication Publication) bool {
+		return slices.Contains(names, publication.Name) && slices.Contains(publication.Kinds, kind)
+	})
 }
 
 // HasKey reports whether some columns identify a row.

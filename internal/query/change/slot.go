@@ -25,11 +25,14 @@ type Slot struct {
 	Consumer string `json:"consumer,omitempty"`
 	// ConfirmedIndex is the last log index whose changes the consumer no longer needs. It is 0 until the creation has finished.
 	ConfirmedIndex uint64 `json:"confirmed_index"`
+	// ScannedIndex, if it is greater, ends a range after ConfirmedIndex in which the slot has no changes.
+	ScannedIndex uint64 `json:"scanned_index,omitempty"`
 	// Timeline is that of the consumer's last connection, for a protocol whose positions have none.
 	Timeline uint64 `json:"timeline,omitempty"`
-	// TemporaryHolder, if set, is the incarnation of the process whose client the slot does not outlive.
-	TemporaryHolder string `json:"temporary_holder,omitempty"`
 }
+
+// GetFloorIndex returns the last index whose changes need not be retained for s.
+func (s *Slot) GetFloorIndex() uint64 { return max(s.ConfirmedIndex, s.ScannedIndex) }
 
 // Selects reports whether s receives the changes of table.
 func (s *Slot) Selects(table *Table) bool {

@@ -33,6 +33,7 @@ const (
 	EventRestore     Event = "restore"
 	EventMembership  Event = "membership"
 	EventLeadership  Event = "leadership"
+	EventSlot        Event = "slot"
 	EventCancel      Event = "cancel"
 )
 

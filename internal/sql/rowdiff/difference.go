@@ -23,11 +23,6 @@ type Change struct {
 // Difference holds the pages in which two trees differ. It can be visited repeatedly, with the same order of changes.
 type Difference struct{ tracker *Tracker }
 
-// CountPages returns the number of pages with rows that a visit reads.
-func (d Difference) CountPages() int {
-	return len(d.tracker.walk.oldPages) + len(d.tracker.walk.newPages)
-}
-
 // compareCells takes nil for a missing cell, and calls visit unless the records are equal.
 func (d Difference) compareCells(oldCell, newCell *fileformat.Cell, visit func(Change) error) (err error) {
 	t := d.tracker

@@ -67,6 +67,13 @@ func ConvertError(err error) *Error {
 		return converted
 	}
 	queryError, found := errors.AsType[*query.Error](err)
+	if found && queryError.Reason == query.ReasonPartiallyExecuted {
+		cause := *queryError
+		cause.Reason = query.ReasonNone
+		converted := *ConvertError(&cause)
+		converted.Code = PartiallyExecuted
+		return &converted
+	}
 	if found && queryError.Code != "" {
 		return &Error{Code: queryError.Code, Message: err.Error(), Hint: queryError.Hint, Details: queryError.Details}
 	}

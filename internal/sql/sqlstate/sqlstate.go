@@ -23,6 +23,8 @@ const (
 	OutcomeUnknown Code = "40003"
 	// IdempotencyKeyUsed means that another write has taken effect under the key. PostgreSQL has no such code.
 	IdempotencyKeyUsed Code = "23Q01"
+	// PartiallyExecuted means that a batched statement has failed after it has changed rows. PostgreSQL has no such code.
+	PartiallyExecuted Code = "QP000"
 	// CommittedWithoutResults means that the transaction committed and that its results could not
 	// be encoded. Every error code of PostgreSQL permits a rollback, so this one is our own.
 	CommittedWithoutResults Code = "QC000"

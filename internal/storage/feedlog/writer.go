@@ -18,13 +18,13 @@ const (
 	recordEventBytes = 256 << 10
 )
 
-// ErrBatchTooLarge is the error for a batch that exceeds Writer.MaxBatchBytes.
+// ErrBatchTooLarge is the error for a batch that exceeds Writer.GetMaxBatchBytes.
 var ErrBatchTooLarge = errors.New("the changes of one batch exceed the retention of the change feed")
 
 // Writer appends consecutive batches. After an error it must be closed. It is not safe for concurrent use.
 type Writer struct {
-	// MaxBatchBytes, if positive, limits the stored size of one batch.
-	MaxBatchBytes int64
+	// GetMaxBatchBytes, if set, limits the stored size of a batch of several records.
+	GetMaxBatchBytes func() int64
 
 	log      *Log
 	timeline uint64
@@ -98,7 +98,7 @@ func (w *Writer) createSegment() (err error) {
 func (w *Writer) writePending() error {
 	w.buffer, w.scratch = w.pending.appendTo(w.buffer[:0], w.scratch)
 	w.pending.events = w.pending.events[:0]
-	if w.MaxBatchBytes > 0 && w.sizeBytes+int64(len(w.buffer))-w.segment.SizeBytes > w.MaxBatchBytes {
+	if w.GetMaxBatchBytes != nil && !w.pending.isLast && w.sizeBytes+int64(len(w.buffer))-w.segment.SizeBytes > w.GetMaxBatchBytes() {
 		return ErrBatchTooLarge
 	}
 	byteCount, err := w.file.WriteAt(w.buffer, w.sizeBytes)
