@@ -116,3 +116,46 @@ func ReadMaxKeyTime(file io.ReaderAt, databaseBytes int64) (uint64, error) {
 	_, err := file.ReadAt(encoded[:], databaseBytes+int64(keyTimeOffset))
 	return binary.BigEndian.Uint64(encoded[:]), err
 }
+
+// FindDeclaredBytes returns the size of the pages of the backup that starts with prefix, or 0 if it is another file.
+func FindDeclaredBytes(prefix []byte) int64 {
+	if len(prefix) < headerBytes || !bytes.HasPrefix(prefix, []byte(headerPrefix)) || binary.BigEndian.Uint32(prefix[changeCounterOffset:]) != 0 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint32(prefix[pageCountOffset:])) * pagestore.PageSize
+}
+
+// Verifier is VerifyChecksum for a backup that is read once.
+type Verifier struct {
+	// Reader must be used for exactly the bytes that FindDeclaredBytes counts.
+	io.Reader
+	source io.Reader
+	hasher *xxh3.Hasher
+}
+
+// NewVerifier returns a Verifier of the backup in source.
+func NewVerifier(source io.Reader) *Verifier {
+	hasher := xxh3.New()
+	return &Verifier{Reader: io.TeeReader(source, hasher), source: source, hasher: hasher}
+}
+
+// VerifyTrailer reads the rest of the backup, and returns the argument of AppendChecksum. hasTrailer is false if
+// nothing follows the pages, as in a backup from before release 0.3.0.
+func (v *Verifier) VerifyTrailer() (maxKeyTime uint64, hasTrailer bool, err error) {
+	for trailer, next := make([]byte, TrailerBytes), make([]byte, TrailerBytes); ; hasTrailer = true {
+		count, err := io.ReadFull(v.source, next)
+		switch isEnd := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF); {
+		case err != nil && !isEnd:
+			return 0, false, err
+		case isEnd:
+			maxKeyTime = binary.BigEndian.Uint64(trailer[keyTimeOffset:])
+			if count > 0 || hasTrailer && !bytes.Equal(trailer, buildTrailer(v.hasher, maxKeyTime)) {
+				return 0, false, ErrChecksumMismatch
+			}
+			return maxKeyTime, hasTrailer, nil
+		case hasTrailer: // The previous page was one beyond those that the header declares.
+			_, _ = v.hasher.Write(trailer) // It cannot fail.
+		}
+		trailer, next = next, trailer
+	}
+}
