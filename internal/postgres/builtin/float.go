@@ -60,7 +60,6 @@ func (t *table) addFloatFunctions() {
 			}
 		}
 	}
-	const radiansPerDegree = math.Pi / 180
 	for patterns, compute := range map[string]func(float64) float64{
 		"+(float4) +(float8)":                         func(x float64) float64 { return x },
 		"-(float4) -(float8)":                         func(x float64) float64 { return -x },

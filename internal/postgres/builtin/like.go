@@ -107,6 +107,9 @@ func convertLikeEscape(c *Call, a []Value) (Value, error) {
 	return c.returnBytes(a[0].Kind(), output)
 }
 
+// similarSeparators replace the two quotes that mark the result of substring.
+var similarSeparators = [...]string{"){1,1}?(", "){1,1}(?:"}
+
 // convertSimilarPattern returns the regular expression for a pattern of SIMILAR TO.
 func convertSimilarPattern(pattern, escapeText Value) ([]byte, error) {
 	if err := checkEscape(escapeText); err != nil {
@@ -123,7 +126,7 @@ func convertSimilarPattern(pattern, escapeText Value) ([]byte, error) {
 			if quoteCount++; quoteCount > 2 {
 				return nil, query.NewSQLError("2200C", "SQL regular expression may not contain more than two escape-double-quote separators")
 			}
-			text, isEscaped = [...]string{"){1,1}?(", "){1,1}(?:"}[quoteCount-1], false
+			text, isEscaped = similarSeparators[quoteCount-1], false
 		case isEscaped:
 			text, isEscaped, classPosition = `\`+text, false, 3
 		case character == escape && escapeSize > 0:

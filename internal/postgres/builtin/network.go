@@ -3,10 +3,12 @@ package builtin
 import (
 	"bytes"
 	"fmt"
+	"math/big"
 	"net/netip"
 
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 func containsNetwork(outer, inner netip.Prefix) bool {
@@ -67,4 +69,70 @@ func (t *table) addNetworkFunctions() {
 			return types.NewNetwork(result), nil
 		}
 	}
+}
+
+func (t *table) addNetworkArithmetic() {
+	readAddress := func(value Value) *big.Int { return new(big.Int).SetBytes(types.GetNetwork(value).Addr().AsSlice()) }
+	newAddress := func(number *big.Int, model netip.Prefix) (Value, error) {
+		if number.Sign() < 0 || number.BitLen() > model.Addr().BitLen() {
+			return Value{}, query.NewSQLError(sqlstate.NumericValueOutOfRange, "result is out of range")
+		}
+		address, _ := netip.AddrFromSlice(number.FillBytes(model.Addr().AsSlice()))
+		return types.NewNetwork(netip.PrefixFrom(address, model.Bits())), nil
+	}
+	// addBinary passes the longer of the two prefixes.
+	addBinary := func(name string, compute func(left, right *big.Int, longer netip.Prefix) (Value, error)) {
+		t.addScalar(name, func(_ *Call, a []Value) (Value, error) {
+			left, right := types.GetNetwork(a[0]), types.GetNetwork(a[1])
+			if left.Addr().Is4() != right.Addr().Is4() {
+				return Value{}, newParameterError("cannot combine inet values of different sizes")
+			}
+			return compute(readAddress(a[0]), readAddress(a[1]), netip.PrefixFrom(left.Addr(), max(left.Bits(), right.Bits())))
+		})
+	}
+	addBinary("inetand", func(left, right *big.Int, longer netip.Prefix) (Value, error) {
+		return newAddress(left.And(left, right), longer)
+	})
+	addBinary("inetor", func(left, right *big.Int, longer netip.Prefix) (Value, error) {
+		return newAddress(left.Or(left, right), longer)
+	})
+	addBinary("inetmi", func(left, right *big.Int, _ netip.Prefix) (Value, error) {
+		if !left.Sub(left, right).IsInt64() { // PostgreSQL wraps around for some of these.
+			return Value{}, newRefusal("a difference of addresses beyond the range of bigint is not supported")
+		}
+		return query.NewInteger(left.Int64()), nil
+	})
+	for name, addressIndex := range map[string]int{"inetpl": 0, "int8pl_inet": 1, "inetmi_int8": 0} {
+		t.addScalar(name, func(_ *Call, a []Value) (Value, error) {
+			offset := a[1-addressIndex].Integer()
+			if name == "inetmi_int8" {
+				offset = -offset
+			}
+			return newAddress(new(big.Int).Add(readAddress(a[addressIndex]), big.NewInt(offset)), types.GetNetwork(a[addressIndex]))
+		})
+	}
+	t.addScalar("inetnot", func(_ *Call, a []Value) (Value, error) {
+		prefix := types.GetNetwork(a[0])
+		ones := new(big.Int).SetBytes(setHostBits(netip.PrefixFrom(prefix.Addr(), 0)).AsSlice())
+		return newAddress(ones.Xor(ones, readAddress(a[0])), prefix)
+	})
+	t.addScalar("hostmask", func(_ *Call, a []Value) (Value, error) {
+		prefix := types.GetNetwork(a[0])
+		address := setHostBits(netip.PrefixFrom(netip.PrefixFrom(prefix.Addr(), 0).Masked().Addr(), prefix.Bits()))
+		return types.NewNetwork(netip.PrefixFrom(address, address.BitLen())), nil
+	})
+	t.addScalar("inet_same_family", func(_ *Call, a []Value) (Value, error) {
+		return newBool(types.GetNetwork(a[0]).Addr().Is4() == types.GetNetwork(a[1]).Addr().Is4())
+	})
+	t.addScalar("inet_merge", func(_ *Call, a []Value) (Value, error) {
+		merged, other := types.GetNetwork(a[0]), types.GetNetwork(a[1])
+		if merged.Addr().Is4() != other.Addr().Is4() {
+			return Value{}, newParameterError("cannot merge addresses from different families")
+		}
+		for !containsNetwork(merged, other) {
+			merged = netip.PrefixFrom(merged.Addr(), merged.Bits()-1)
+		}
+		return types.NewNetwork(merged.Masked()), nil
+	})
+	t.addScalar("abbrev(inet)", func(c *Call, a []Value) (Value, error) { return castThroughText(c, a[0], types.Inet, types.Text) })
 }

@@ -2,11 +2,15 @@ package builtin
 
 import (
 	"encoding/binary"
+	"math"
+	"math/big"
 	"math/bits"
 
 	"quorate/internal/postgres/datetime"
+	"quorate/internal/postgres/numeric"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
+	"quorate/internal/sql/portablemath"
 )
 
 func (c *Call) drawBytes(count int) []byte {
@@ -46,7 +50,13 @@ func (t *table) addRandomFunctions() {
 		return query.NewInteger(a[0].Integer() + int64(offset)), nil
 	})
 	t.addScalar("gen_random_uuid uuidv4", func(c *Call, _ []Value) (Value, error) { return query.NewBlob(c.drawUUID(4)), nil })
-	t.addScalar("uuidv7()", drawTimeOrderedUUID)
+	t.addScalar("random(numeric,numeric)", drawNumber)
+	t.addScalar("random_normal", func(c *Call, a []Value) (Value, error) { // The transform of Box and Muller.
+		radius := math.Sqrt(-2 * portablemath.Log(1-float64(c.drawUint64()>>12)/(1<<52)))
+		deviation := radius * portablemath.Sin(2*math.Pi*float64(c.drawUint64()>>12)/(1<<52))
+		return types.NewFloat(types.GetFloat(a[0]) + float64(types.GetFloat(a[1])*deviation)), nil
+	})
+	t.addScalar("uuidv7", drawTimeOrderedUUID)
 	t.addScalar("uuid_extract_version", func(_ *Call, a []Value) (Value, error) {
 		if version, hasVersion := getUUIDVersion(a[0].Bytes()); hasVersion {
 			return newCount(int(version))
@@ -67,11 +77,30 @@ func (t *table) addRandomFunctions() {
 
 // drawTimeOrderedUUID returns a UUID of version 7: 48 bits of milliseconds, 12 of their fraction, and random ones. The
 // clock stands still during a statement, so a counter in the first 24 of those keeps the statement's UUIDs ascending.
-func drawTimeOrderedUUID(c *Call, _ []Value) (Value, error) {
+func drawTimeOrderedUUID(c *Call, a []Value) (_ Value, err error) {
 	const counterBits = 24
-	uuid, microseconds := c.drawUUID(7), uint64(c.StatementTime-datetime.UnixEpoch)+c.uuidCount>>counterBits
+	now := c.StatementTime
+	if len(a) > 0 {
+		if now, err = types.GetInterval(a[0]).AddToTimestamp(now, c.TimeZone); err != nil {
+			return Value{}, err
+		}
+	}
+	uuid, microseconds := c.drawUUID(7), uint64(now-datetime.UnixEpoch)+c.uuidCount>>counterBits
 	binary.BigEndian.PutUint64(uuid, microseconds/1000<<16|7<<12|microseconds%1000*4096/1000)
 	binary.BigEndian.PutUint32(uuid[8:], 2<<30|uint32(c.uuidCount%(1<<counterBits))<<6|uint32(uuid[11]&0x3f))
 	c.uuidCount++
 	return query.NewBlob(uuid), nil
+}
+
+// drawNumber returns a number between two bounds, with the greater of their scales.
+func drawNumber(c *Call, a []Value) (Value, error) {
+	low, high := types.GetNumeric(a[0]), types.GetNumeric(a[1])
+	if !low.IsFinite() || !high.IsFinite() || low.Compare(high) > 0 {
+		return Value{}, newParameterError("the bounds must be finite, and the lower bound must be less than or equal to the upper bound")
+	}
+	width := high.Subtract(low)
+	count := width.Add(numeric.New(1, width.Scale()))
+	// 16 more random bytes than the count has make the bias negligible.
+	offset, err := numeric.NewLarge(new(big.Int).SetBytes(c.drawBytes((count.GetExponent()+width.Scale())/2+16)), width.Scale()).Modulo(count)
+	return c.returnNumeric(low.Add(offset), err)
 }

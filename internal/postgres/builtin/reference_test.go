@@ -290,7 +290,7 @@ func buildQuery(f *Function, argumentTypes []*types.Type, rowCount int) string {
 }
 
 // libraryFunctions depend on the C library in PostgreSQL, so their last bits can differ.
-const libraryFunctions = " sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh exp ln log log10 pow power dpow cbrt dcbrt "
+const libraryFunctions = " sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh exp ln log log10 pow power dpow cbrt dcbrt sind cosd tand cotd asind acosd atand atan2d "
 
 func isClose(expected, actual [][]byte) bool {
 	if len(expected) != 1 || len(actual) != 1 {

@@ -53,6 +53,8 @@ var samples = map[string]string{
 	"hstore":         `|a=>1|a=>2, b=>NULL| "a" => "NULL" , ab=>"q\"\\",|b=>x,a=>1,b=>y|""=>""|a\ b=>c\,d|a=>|a=1|=>1|a=>1 b=>2|a=>,|"a=>1|a=>=1|a=>1,,b=>2|a=>nu\ll|b=>null,c=>0`,
 	"jsonpath": `$|strict $.a|lax $."b"[last]|$.* ? (@ > 1 && !(@ == "a"))|$.**{1 to last}|(1 + 2) * -$[0 to 1, 3]|$.a.type()|$a|1.e1|.5|0x1F|1.a|00|"\u0041\x42\n"|$ /* c */ .a|` +
 		`$ like_regex "a" flag "qi"|$ like_regex "(" |$ starts with "a"|(($ == 1)) is unknown|exists($.a)|@|last|$.decimal(5, -1)|$.|$ ? (1)|$[|1 == 1 == 1|$.a b|`,
+	"money":      "0|1|-1|$1,234.56|($5.005)|0.994| - $ 12.3 |5-|$|1.2.3|1,2,.3,4|92233720368547758.07|-92233720368547758.08|92233720368547758.08|1000000|x|1.00$)",
+	"macaddr":    "08:00:2b:01:02:03|08-00-2B-01-02-ff|08002b:010203|08002b-010203|0800.2b01.0203|0800-2b01-0203| 08002b010203 |08:00:2b|mac",
 	"int2vector": "1|1 2 3", "oidvector": "23|23 25",
 }
 
@@ -75,10 +77,14 @@ var textSamples = func() map[string]string {
 			"CET-1CEST,M3.5.0,M10.5.0/3|<+02>-02|nowhere",
 		"regex:1 substring:1": `|a|b*|^a|c$|(a)(b)?|(a|ab)(c|bc)?|\w+|\s*|[a-c]+|[^,]*|,|.|l+?|(.*?) |\yw|\mw\w+\M|(?i)ABC|[[:upper:]]|x{2}|l{1,2}|(|a**|[b-a]|\q|(a)\1|é|^|$|(?n)^b|***=\`,
 		"parse_ident:0":       `a.B|"a""B" . c |a.|.a|a b|f(x)|""|"a|é$1|1a|`,
+		"crypt:1":             "$2a$04$abcdefghijklmnopqrstuu|$2a$05$CCCCCCCCCCCCCCCCCCCCCCE5YPO9kmyuRGyh0XouQYb4YMJKvyoeW",
+		"unistr:0":            `a\\b|\0041\+01F600|\u00e9\U0001F600|\d83d\de00|\d83dx|\de00|\0000|\+110000|\12|\`,
+		"pg_size_bytes:0":     "1| 1.5 kB |-2e3MB|.5 gb|1 bytes|1B|8 PB|9000000 PB|1 EB|kB|1e|1.|",
+		"substring:2":         `#|\|`,
 		"digest:1 hmac:2":     "md5|SHA1|sha224|sha256|sha384|sha512",
 		"regex:flags":         "|g|i|gi|n|x|z", "similar_to_escape:1 like_escape:1": `|\|a|é|ab`,
 		"to_char:1 to_date:1 to_timestamp:1": timeTemplates, "to_char:number to_number:1": numberTemplates,
-		"to_date:0 to_timestamp:0": "2024-02-29|2024-02-29 13:45:56|05 Dec 2000|December 5, 2000|20240229|2024-060|11:05 PM|2023-02-29|24-1-5|2024-02-29T13:45:56.789+05:30|2024-02-29 13:45:56 -08|2024-02-29 13:45:56-03:30|2024-02-29T13:45:56.5Z| 2024/ 2/3|2024|12.02.1999|x|",
+		"to_date:0 to_timestamp:0": "2024-02-29|2024-02-29 13:45:56|05 Dec 2000|December 5, 2000|20240229|2024-060|2020-53-7|2021-01|2451187|11:05 PM|2023-02-29|24-1-5|2024-02-29T13:45:56.789+05:30|2024-02-29 13:45:56 -08|2024-02-29 13:45:56-03:30|2024-02-29T13:45:56.5Z| 2024/ 2/3|2024|12.02.1999|x|",
 		"to_number:0":              "12,454.8-|1234.56|-12| 0012|$1,000.00|<5>|1.5|x|",
 	} {
 		for key := range strings.FieldsSeq(keys) {
@@ -89,7 +95,7 @@ var textSamples = func() map[string]string {
 }()
 
 const timeTemplates = `YYYY-MM-DD|YYYY-MM-DD HH24:MI:SS|DD Mon YYYY|Month DD, YYYY|FMMonth FMDDth, YYYY|YYYYMMDD|YYYY-DDD|HH12:MI AM|HH:MI:SS.MS p.m.|YY-MM-DD|YYYY-MM-DD"T"HH24:MI:SS.MSTZH:TZM|` +
-	`YYYY-MM-DD"T"HH24:MI:SS.USOF|YYYY-MM-DD HH24:MI:SS OF|DD.MM.YYYY|Day DY dy D ID|IYYY-IW IDDD IY|WW W Q CC J|Y,YYY YYY Y BC b.c.|RM rm MON month|US FF1 FF4 SSSS|TZ tz OF|"Q"Q \"YYYY|DDTH FMHH24|YYYY|`
+	`YYYY-MM-DD"T"HH24:MI:SS.USOF|YYYY-MM-DD HH24:MI:SS OF|DD.MM.YYYY|IYYY-IW|IYYY-IW-ID|IYYY-IDDD|YYYY-WW|J|YYYY-IW|Day DY dy D ID|IYYY-IW IDDD IY|WW W Q CC J|Y,YYY YYY Y BC b.c.|RM rm MON month|US FF1 FF4 SSSS|TZ tz OF|"Q"Q \"YYYY|DDTH FMHH24|YYYY|`
 
 const numberTemplates = "999|9999.99|FM999,999.00|0000|FM990.999|S999|999S|999MI|MI999|PL999|SG999|999PR|L999G999D99|$9,999.99|FM9.9|.99|99V99|999th|RN|FMRN|9.99EEEE|9 9 9|\"n=\"99|B999|99G999D9S|"
 
@@ -117,6 +123,8 @@ func getArgumentSamples(f *Function, index int, t *types.Type) []string {
 		if name = "regex"; index < len(f.ArgumentNames) && f.ArgumentNames[index] == "flags" {
 			key = "flags"
 		}
+	} else if name == "substring" && len(f.ArgumentTypes) == 3 && f.ArgumentTypes[2] == types.Text && index == 1 {
+		return strings.Split(`%#"b%#"c;a#"%#"%;%#"_#";#"%#"%;%#"l+#"%;%;a%;#"a|ab#"%;%#"(b|c)*#"c;a*#"%;#"#"#"`, ";")
 	} else if name == "to_char" && f.ArgumentTypes[0].Category == types.CategoryNumeric {
 		key = "number"
 	}

@@ -61,7 +61,7 @@ func (m *exactMoments) update(value Value, weight int64) {
 		signed = number.Negate()
 	}
 	if m.sum = m.sum.Add(signed); m.needsSquares {
-		m.squares = m.squares.Add(signed.Multiply(number))
+		m.squares = m.squares.Add(signed.MultiplyExactly(number))
 	}
 }
 
@@ -76,7 +76,9 @@ func (m *exactMoments) RemoveRow(_ *Call, a []Value) error {
 	for scale > 0 && m.scaleCounts[scale] == 0 {
 		scale--
 	}
-	m.sum, m.squares = m.sum.Round(max(scale, 0), numeric.RoundNearest), m.squares.Round(2*max(scale, 0), numeric.RoundNearest)
+	if m.sum = m.sum.Round(max(scale, 0), numeric.RoundNearest); 2*scale <= numeric.MaxScale {
+		m.squares = m.squares.Round(2*max(scale, 0), numeric.RoundNearest)
+	}
 	return nil
 }
 
@@ -105,7 +107,7 @@ func (m *exactMoments) GetResult(c *Call) (Value, error) {
 	case !sum.IsFinite():
 		return c.returnNumeric(numeric.NaN, nil)
 	default:
-		spread := count.Multiply(m.squares).Subtract(sum.Multiply(sum))
+		spread := count.MultiplyExactly(m.squares).Subtract(sum.MultiplyExactly(sum))
 		if spread.Sign() <= 0 {
 			return c.returnNumeric(numeric.Number{}, nil)
 		}

@@ -102,6 +102,18 @@ func (t *table) addTimeConversions() {
 		const maxSeconds = 1e9
 		return query.NewText(""), c.Sleep(time.Duration(min(max(types.GetFloat(a[0]), 0), maxSeconds) * float64(time.Second)))
 	})
+	sleep := t.matchFunctions("pg_sleep")[0].Scalar
+	for _, f := range t.matchFunctions("pg_sleep_for pg_sleep_until") {
+		f.Scalar = func(c *Call, a []Value) (_ Value, err error) {
+			end := a[0].Integer()
+			if f.ArgumentTypes[0] == types.Interval {
+				if end, err = types.GetInterval(a[0]).AddToTimestamp(c.StatementTime, c.TimeZone); err != nil {
+					return Value{}, err
+				}
+			}
+			return sleep(c, []Value{query.NewReal((float64(end) - float64(c.StatementTime)) / datetime.Second)})
+		}
+	}
 	t.addScalar("interval(time)", func(c *Call, a []Value) (Value, error) {
 		return c.returnInterval(datetime.Interval{Microseconds: a[0].Integer()}, nil)
 	})

@@ -40,7 +40,7 @@ type decoder struct {
 	// prefix is "t" or "j" if the previous field announced a time or a Julian day.
 	prefix string
 
-	hasMonthName, hasShortYear, isYearFinal, isBC, isPM bool
+	hasClock, hasMonthName, hasShortYear, isYearFinal, isBC, isPM bool
 }
 
 func (d *decoder) addParts(added parts) error {
@@ -70,7 +70,7 @@ func (d *decoder) decode(fields []field) (m moment, err error) {
 			err = d.decodeCompound(f.text, prefix == "t" || !mayBeDate)
 		case f.kind == fieldClock:
 			if d.clock, err = parseClock(f.text, false); err == nil {
-				err = d.addParts(partTime)
+				d.hasClock, err = true, d.addParts(partTime)
 			}
 		case f.kind == fieldSigned:
 			err = d.decodeOffset(f.text)
@@ -114,7 +114,7 @@ func (d *decoder) finish() (m moment, err error) {
 		m.date, _ = d.Zone.SplitLocal(d.Now)
 	}
 	switch {
-	case d.clock.hour > 24 || m.time > Day:
+	case (d.isTimeOnly || d.hasClock) && (d.clock.hour > 24 || m.time > Day): // PostgreSQL checks no concatenated time of a timestamp.
 		return m, errFieldOverflow
 	case err != nil, d.isTimeOnly && d.seen&partTime == 0:
 		return m, errSyntax
@@ -184,7 +184,9 @@ func (d *decoder) decodeCompound(text string, isDateExcluded bool) (err error) {
 		return d.addParts(partZone)
 	}
 	index := strings.IndexByte(text, '-')
-	if index < 0 || d.seen&partTime != 0 {
+	if index == len(text)-1 {
+		return newAmbiguityError()
+	} else if index < 0 || d.seen&partTime != 0 {
 		return errSyntax
 	}
 	if err := d.decodeOffset(text[index:]); err != nil {
@@ -194,7 +196,12 @@ func (d *decoder) decodeCompound(text string, isDateExcluded bool) (err error) {
 }
 
 func (d *decoder) decodeDate(text string) error {
+	defer func(hadMonthName bool) { d.hasMonthName = hadMonthName }(d.hasMonthName) // A name in another field does not count here.
+	d.hasMonthName = false
 	var numbers []string
+	if strings.ContainsAny(text[len(text)-1:], "+-/_.:") && d.seen&partsDate != 0 {
+		return newAmbiguityError()
+	}
 	for text != "" {
 		text = strings.TrimLeft(text, "+-/_.:")
 		end := max(skipLetters(text, 0), skipClass(text, 0, ""))
@@ -253,7 +260,7 @@ func (d *decoder) decodeConcatenated(text string, isTime bool) (err error) {
 	case len(text) != 6:
 		return errSyntax
 	}
-	if d.clock.hour, d.clock.minute, d.clock.second = number/10000, number/100%100, number%100; d.clock.minute > 59 || d.clock.second > 60 {
+	if d.clock.hour, d.clock.minute, d.clock.second = number/10000, number/100%100, number%100; d.isTimeOnly && (d.clock.minute > 59 || d.clock.second > 60) {
 		return errFieldOverflow
 	}
 	return d.addParts(partTime)
@@ -269,7 +276,7 @@ func (d *decoder) decodeNumber(text string) error {
 	case d.seen&partsDate == partsDate:
 		return d.decodeConcatenated(text, true)
 	case rest != "":
-		return errSyntax
+		return newAmbiguityError()
 	case d.seen&partsDate == partYear && len(text) == 3 && number >= 1 && number <= 366:
 		d.dayOfYear = number
 		return d.addParts(partDayOfYear | partMonth | partDay)
@@ -380,4 +387,9 @@ func (d *decoder) decodeDateWord(word string) parts {
 	}
 	d.month, d.hasMonthName = month, true
 	return added
+}
+
+// newAmbiguityError refuses malformed input that PostgreSQL accepts in some cases.
+func newAmbiguityError() error {
+	return query.NewSQLError(sqlstate.FeatureNotSupported, "this form of a date, time or interval is not supported")
 }

@@ -80,6 +80,12 @@ func (s *intervalSum) addFields(fields []field, syntax IntervalSyntax) error {
 	if isAgo {
 		fields = fields[:len(fields)-1]
 	}
+	if isAgo && len(fields) > 0 && fields[len(fields)-1].kind != fieldWord && !strings.Contains(fields[len(fields)-1].text, ":") ||
+		slices.ContainsFunc(fields, func(f field) bool {
+			return f.text == "on" || f.text == "at" || f.text == "quarter" && len(fields) > 1 && fields[0].kind == fieldClock
+		}) {
+		return newAmbiguityError()
+	}
 	// In the standard's style, a leading minus sign applies to all fields unless another has a sign.
 	negatesAll := syntax.Style == IntervalSQLStandard && len(fields) > 0 && fields[0].text[0] == '-' &&
 		!slices.ContainsFunc(fields[1:], func(f field) bool { return f.kind == fieldSigned })

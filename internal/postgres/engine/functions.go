@@ -44,6 +44,9 @@ func init() {
 	implementText("version", func(*Executor) string {
 		return "PostgreSQL " + settings.PostgresServerVersion + " on " + runtime.GOARCH + "-" + runtime.GOOS + ", compiled by " + runtime.Version() + ", 64-bit"
 	})
+	implement("pg_trigger_depth", func(e *Executor, _ []query.Value) (query.Value, error) {
+		return query.NewInteger(int64(e.routines.TriggerDepth)), nil
+	})
 	implement("pg_backend_pid", func(e *Executor, _ []query.Value) (query.Value, error) {
 		return query.NewInteger(int64(e.statement.SessionID & math.MaxInt32)), nil
 	})

@@ -168,7 +168,8 @@ func (s *scanner) readCodePoint() rune {
 
 // isAt reports whether the current token is a symbol, or a keyword in any case.
 func (s *scanner) isAt(text string) bool {
-	return (s.current.kind == tokenSymbol || s.current.kind == tokenWord) && len(s.current.text) == len(text) && strings.EqualFold(s.current.text, text)
+	isKeyword := text[0] >= 'a' && text[0] <= 'z'
+	return (s.current.kind == tokenSymbol && !isKeyword || s.current.kind == tokenWord && isKeyword) && len(s.current.text) == len(text) && strings.EqualFold(s.current.text, text)
 }
 
 func (s *scanner) accept(text string) bool {

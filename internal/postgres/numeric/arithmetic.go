@@ -47,7 +47,7 @@ func (n Number) raiseScale(scale int) Number {
 
 // Round returns n with the given scale. A negative one rounds to tens, hundreds and so on.
 func (n Number) Round(scale int, rounding Rounding) Number {
-	scale = min(max(scale, -maxWholeDigitCount-1), maxScale)
+	scale = min(max(scale, -maxWholeDigitCount-1), MaxScale)
 	shift := n.Scale() - scale
 	switch {
 	case !n.IsFinite():
@@ -110,8 +110,17 @@ func (n Number) Add(other Number) Number {
 // Subtract returns n - other, with the greater scale.
 func (n Number) Subtract(other Number) Number { return n.Add(other.Negate()) }
 
-// Multiply returns n * other, with the sum of the scales.
+// Multiply returns n * other, with the sum of the scales, up to MaxScale.
 func (n Number) Multiply(other Number) Number {
+	product := n.MultiplyExactly(other)
+	if product.Scale() > MaxScale {
+		return product.Round(MaxScale, RoundNearest)
+	}
+	return product
+}
+
+// MultiplyExactly is Multiply for an intermediate result, whose scale has no limit.
+func (n Number) MultiplyExactly(other Number) Number {
 	if n.class != classFinite || other.class != classFinite {
 		if n.IsNaN() || other.IsNaN() || n.Sign() == 0 || other.Sign() == 0 {
 			return NaN
@@ -119,12 +128,12 @@ func (n Number) Multiply(other Number) Number {
 		return newInfinity(n.Sign() * other.Sign())
 	}
 	scale := n.Scale() + other.Scale()
-	if n.large == nil && other.large == nil && scale <= maxScale {
+	if n.large == nil && other.large == nil && scale <= MaxScale {
 		if product, hasOverflowed := n.magnitude.multiply(other.magnitude); !hasOverflowed {
 			return newWide(product, n.isNegative != other.isNegative, scale)
 		}
 	}
-	return NewLarge(new(big.Int).Mul(n.getCoefficient(), other.getCoefficient()), scale).Round(scale, RoundNearest)
+	return NewLarge(new(big.Int).Mul(n.getCoefficient(), other.getCoefficient()), scale)
 }
 
 // getLeadingGroups describes n in PostgreSQL's base 10,000, on which its choices of a scale depend: weight is the power

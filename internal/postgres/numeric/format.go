@@ -105,7 +105,7 @@ func parseDecimal(text, buffer []byte) (decimal, error) {
 		return decimal{}, ErrSyntax
 	}
 	d := newDecimal(digits, scale, max(scale, 0), false)
-	if scale > maxScale || d.exponent > maxWholeDigitCount {
+	if scale > MaxScale || d.exponent > maxWholeDigitCount {
 		return decimal{}, NewOverflowError()
 	}
 	return d, nil
@@ -204,7 +204,7 @@ func EncodeBinary(output, input []byte) ([]byte, error) {
 		return Infinity.AppendEncoded(output), nil
 	case sign == signNegativeInfinity:
 		return NegativeInfinity.AppendEncoded(output), nil
-	case scale > maxScale || sign != signPositive && sign != signNegative:
+	case scale > MaxScale || sign != signPositive && sign != signNegative:
 		return nil, ErrSyntax
 	}
 	digitScale := len(digits) - 4*weight - 4

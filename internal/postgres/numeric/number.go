@@ -14,7 +14,7 @@ import (
 // The limits of PostgreSQL's type.
 const (
 	maxWholeDigitCount = 131072
-	maxScale           = 16383
+	MaxScale           = 16383
 	// maxComputedScale bounds the scale that a division or a transcendental function chooses.
 	maxComputedScale = 1000
 	// minSignificantDigitCount is the precision that such a result has at least.
@@ -94,7 +94,7 @@ func NewOverflowError() error {
 // CheckRange refuses a number that cannot be stored.
 func (n Number) CheckRange() error {
 	// A coefficient has fewer digits than a third of its bits, which avoids counting them.
-	if n.scale > maxScale || n.large != nil && n.large.BitLen() > 3*maxWholeDigitCount && n.GetExponent() > maxWholeDigitCount {
+	if n.scale > MaxScale || n.large != nil && n.large.BitLen() > 3*maxWholeDigitCount && n.GetExponent() > maxWholeDigitCount {
 		return NewOverflowError()
 	}
 	return nil

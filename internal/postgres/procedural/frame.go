@@ -84,6 +84,10 @@ func (f *frame) runBody() error {
 			return err
 		}
 	}
+	if f.table != 0 {
+		r.TriggerDepth++
+		defer func() { r.TriggerDepth-- }()
+	}
 	r.callDepth++
 	transfer, err := runBlock(f, &f.routine.block)
 	r.callDepth--

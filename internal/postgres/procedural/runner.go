@@ -56,6 +56,8 @@ type Runner struct {
 	typeNames       map[siteKey]ir.Typed
 
 	callDepth, nestedDepth, workCount int
+	// TriggerDepth counts the running trigger functions.
+	TriggerDepth int
 	// protectedCount counts the open blocks with handlers, of which the outermost savepointCount have a savepoint.
 	protectedCount, savepointCount int
 	triggerState
@@ -73,6 +75,7 @@ type compiledRoutine struct {
 
 // Reset follows each statement of a client.
 func (r *Runner) Reset() {
+	r.TriggerDepth = 0
 	r.callDepth, r.nestedDepth, r.protectedCount, r.savepointCount, r.triggerState = 0, 0, 0, 0, triggerState{}
 }
 

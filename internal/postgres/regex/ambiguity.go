@@ -73,3 +73,7 @@ func measureFixedLength(tree *syntax.Regexp) (length int) {
 	}
 	return length
 }
+
+func isEmptyGroup(node *syntax.Regexp) bool {
+	return node.Op == syntax.OpCapture && node.Name == "" && measureFixedLength(node) == 0
+}

@@ -133,6 +133,9 @@ func Compile(pattern string, options Options) (*Expression, error) {
 		if tree, _ := syntax.Parse(source, syntax.Perl); hasUncertainGroup(tree) {
 			e.groupError = newRefusal("the use of groups that the text could fill in several ways")
 		}
+		if tree, _ := syntax.Parse(source, syntax.Perl); t.hasReference && t.hasAlternation && containsNode(tree, isEmptyGroup) {
+			return nil, newRefusal("a back reference together with an empty group and alternatives")
+		}
 		if t.hasReference && e.groupError != nil {
 			return nil, e.groupError
 		}

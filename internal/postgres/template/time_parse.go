@@ -2,6 +2,7 @@ package template
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -27,12 +28,18 @@ type timeParser struct {
 	// A field that the input does not give is 0.
 	year, month, day, dayOfYear, hour, minute, second, millisecond, microsecond, secondOfDay int
 	isPM, isBC, offsetHour, offsetMinute, offsetSign, precision                              int
-	uses12Hours                                                                              bool
+	// These count from the start of the year. isoWeek, isoWeekday and isoDay belong to the ISO year, which year then holds.
+	week, isoWeek, isoWeekday, isoDay, julianDay int
+	usesISO, usesGregorian, hasWeekdayName       bool
+	uses12Hours                                  bool
 }
 
 // numberWidths has the numeric keywords, with their lengths in the input where no separator ends them.
 var numberWidths = map[string]int{"YYYY": 4, "YYY": 3, "YY": 2, "Y": 1, "MM": 2, "DD": 2, "DDD": 3, "HH": 2, "HH12": 2, "HH24": 2, "MI": 2, "SS": 2, "MS": 3, "US": 6,
-	"SSSS": 4, "SSSSS": 5, "FF1": 1, "FF2": 2, "FF3": 3, "FF4": 4, "FF5": 5, "FF6": 6, "TZH": 2, "TZM": 2, "OF": 2, "Q": 1}
+	"SSSS": 4, "SSSSS": 5, "FF1": 1, "FF2": 2, "FF3": 3, "FF4": 4, "FF5": 5, "FF6": 6, "TZH": 2, "TZM": 2, "OF": 2, "Q": 1,
+	"IYYY": 4, "IW": 2, "ID": 1, "IDDD": 3, "WW": 2, "J": 1}
+
+var gregorianKeywords = strings.Fields("YYYY YYY YY Y MM MON MONTH DD DDD WW")
 
 const spaces = " \t\n\r\v\f"
 
@@ -57,6 +64,10 @@ func (t TimeTemplate) ParseTime(input string) (ParsedTime, error) {
 		}
 		if p.input == "" {
 			continue
+		}
+		p.usesISO = p.usesISO || strings.HasPrefix(current.keyword, "I")
+		if p.usesGregorian = p.usesGregorian || slices.Contains(gregorianKeywords, current.keyword); p.usesISO && p.usesGregorian {
+			return ParsedTime{}, newFormatError("invalid combination of date conventions")
 		}
 		if current.keyword != "" || index == 0 {
 			p.skipSpaces()
@@ -153,6 +164,7 @@ func (p *timeParser) readName(current item) error {
 		case "AD", "BC":
 			return setField(&p.isBC, index, current.text)
 		}
+		p.hasWeekdayName = true
 		return nil
 	}
 	return newFormatError(`invalid value "%.20s" for "%s"`, p.input, current.text)
@@ -197,7 +209,17 @@ func (p *timeParser) readField(current item, isDelimited bool, wholeInput string
 	}
 	field := new(int)
 	switch current.keyword {
-	case "YYYY":
+	case "IW":
+		field = &p.isoWeek
+	case "ID":
+		field = &p.isoWeekday
+	case "IDDD":
+		field = &p.isoDay
+	case "WW":
+		field = &p.week
+	case "J":
+		field = &p.julianDay
+	case "YYYY", "IYYY":
 		field = &p.year
 	case "YYY", "YY", "Y": // The year is the one nearest to 2020.
 		if field = &p.year; length < 4 && (number < 70 || number >= 100 && number < 520) {
@@ -250,6 +272,13 @@ func (p *timeParser) finish(input string) (result ParsedTime, _ error) {
 	if year < 0 {
 		year++
 	}
+	if p.isoWeek != 0 || p.isoWeekday != 0 || p.isoDay != 0 || p.julianDay != 0 || p.week != 0 {
+		date, err := p.computeCountedDate(year)
+		if err != nil {
+			return result, err
+		}
+		year, month, day = datetime.SplitDate(date)
+	}
 	if p.dayOfYear != 0 && (month <= 1 || day <= 1) {
 		if p.year == 0 {
 			return result, newFormatError("cannot calculate day of year without year information")
@@ -271,4 +300,22 @@ func (p *timeParser) finish(input string) (result ParsedTime, _ error) {
 	result.Date, result.Time = datetime.MakeDate(year, month, day), int64((hour*60+minute)*60+second)*datetime.Second+int64(microsecond)
 	result.Offset, result.HasOffset, result.Precision = p.offsetSign*60*(60*p.offsetHour+p.offsetMinute), p.offsetSign != 0, cmp.Or(p.precision, 6)
 	return result, nil
+}
+
+// computeCountedDate refuses the combinations of fields of which PostgreSQL ignores some, and counts beyond their ranges.
+func (p *timeParser) computeCountedDate(year int) (int64, error) {
+	firstMonday := datetime.FindMonday(datetime.MakeDate(year, 1, 4))
+	switch counts := [...]int{p.isoWeek, p.isoWeekday, p.isoDay, p.week, p.julianDay}; {
+	case p.month != 0 || p.day != 0 || p.dayOfYear != 0 || p.hasWeekdayName || slices.Min(counts[:]) < 0 || year < 0 || year > 9999:
+	case counts == [...]int{4: p.julianDay} && p.year == 0:
+		return int64(p.julianDay - datetime.JulianEpoch), nil
+	case p.year == 0:
+	case counts == [5]int{p.isoWeek, p.isoWeekday} && p.isoWeek >= 1 && p.isoWeek <= 53 && p.isoWeekday <= 7:
+		return firstMonday + int64(7*(p.isoWeek-1)+max(p.isoWeekday-1, 0)), nil
+	case counts == [5]int{2: p.isoDay} && p.isoDay <= 371:
+		return firstMonday + int64(p.isoDay-1), nil
+	case counts == [5]int{3: p.week} && p.week <= 53:
+		return datetime.MakeDate(year, 1, 1) + int64(7*(p.week-1)), nil
+	}
+	return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "this combination or range of weeks and days in the input of a template is not supported")
 }

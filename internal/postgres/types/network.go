@@ -93,7 +93,7 @@ func parseNetworkText(_ *Context, t *Type, input []byte) (Value, error) {
 	}
 	prefix := netip.PrefixFrom(address, int(bitCount))
 	switch {
-	case err != nil || lengthError != nil || address.Zone() != "" || !prefix.IsValid():
+	case err != nil || address.Is6() && len(length) > 1 && length[0] == '0' || lengthError != nil || address.Zone() != "" || !prefix.IsValid():
 		return Value{}, newSyntaxError(t, input)
 	case t == CIDR && prefix != prefix.Masked():
 		return Value{}, query.NewSQLError(sqlstate.InvalidTextRepresentation, `invalid cidr value: "%s"`, input).WithDetail("Value has bits set to right of mask.")

@@ -29,6 +29,8 @@ var (
 	Float4       = declareType(700)
 	Float8       = declareType(701)
 	Unknown      = declareType(705)
+	Money        = declareType(790)
+	MACAddress   = declareType(829)
 	Inet         = declareType(869)
 	ACLItem      = declareType(1033)
 	Bpchar       = declareType(1042)

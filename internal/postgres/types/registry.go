@@ -75,6 +75,8 @@ func implementTypes() {
 	implement(byteaCodec, query.KindBlob, CollationBinary, Bytea)
 	implement(uuidCodec, query.KindBlob, CollationBinary, UUID)
 	implement(networkCodec, query.KindBlob, CollationBinary, Inet, CIDR)
+	implement(macAddressCodec, query.KindBlob, CollationBinary, MACAddress)
+	implement(moneyCodec, query.KindInteger, CollationBinary, Money)
 	implement(floatCodec, query.KindReal, CollationBinary, Float4, Float8)
 	implement(numericCodec, query.KindText, CollationTrimmed, Numeric)
 	implement(dateCodec, query.KindInteger, CollationBinary, Date)
