@@ -80,7 +80,9 @@ func (e *extraction) extractField(c *Call, value Value) (Value, error) {
 		return e.extractFromInterval(c, types.GetInterval(value))
 	case e.valueType == types.Time || e.valueType == types.Timetz:
 		time, offset := e.valueType.GetTime(value)
-		if e.unit == datetime.UnitEpoch {
+		if e.unit == datetime.UnitEpoch && !e.isExact {
+			return query.NewReal(float64(time)/datetime.Second - float64(offset)), nil
+		} else if e.unit == datetime.UnitEpoch {
 			return e.newResult(c, time-int64(offset)*datetime.Second, 6)
 		}
 		return e.extractFromClock(c, time, offset)

@@ -14,7 +14,8 @@ import (
 // The limits of PostgreSQL's type.
 const (
 	maxWholeDigitCount = 131072
-	MaxScale           = 16383
+	// MaxScale is the most digits after the point.
+	MaxScale = 16383
 	// maxComputedScale bounds the scale that a division or a transcendental function chooses.
 	maxComputedScale = 1000
 	// minSignificantDigitCount is the precision that such a result has at least.

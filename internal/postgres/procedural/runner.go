@@ -30,6 +30,8 @@ type Host interface {
 	SetSavepoint() error
 	EndSavepoint(rollsBack bool) error
 	AddNotice(notice query.Notice)
+	// CheckConflicts follows each write.
+	CheckConflicts() error
 	// SaveEffects returns a function that discards the later notifications and changes of settings.
 	SaveEffects() (restore func())
 	// SwitchRole makes the statement run as role, or as the session if that is 0.
@@ -239,5 +241,8 @@ func (r *Runner) runPlan(plan *lower.Plan, parameters []query.Value) (rows []byt
 			rows = inputs.Buffers[index]
 		}
 	}
-	return rows, changedRowCount, nil
+	if plan.ChangesTables {
+		err = r.Host.CheckConflicts()
+	}
+	return rows, changedRowCount, err
 }
