@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"quorate/internal/node/router"
 	"quorate/internal/query"
 	"quorate/internal/service/backup"
-	"quorate/internal/sql/importer"
 	"quorate/internal/sql/job"
 )
 
@@ -18,7 +16,8 @@ const backupLagTimeout = 30 * time.Second
 // backupService implements service.Backups.
 type backupService struct {
 	*subsystems
-	calls struct {
+	sequencer job.RestoreSequencer
+	calls     struct {
 		getPublishedIndex  router.LeaderCall[none, uint64]
 		issueRestoreTicket router.LeaderCall[none, uint64]
 		restoreStep        router.LeaderCall[job.RestoreStep, none]
@@ -33,7 +32,7 @@ func (b *backupService) registerMethods() {
 		return b.machine.Jobs.IssueRestoreTicket()
 	})
 	b.calls.restoreStep = router.RegisterLeaderMethod(b.router, "restore-step", router.Idempotent, func(_ context.Context, step job.RestoreStep) (none, error) {
-		return none{}, b.machine.Jobs.RunRestoreStep(step)
+		return none{}, b.sequencer.RunStep(b.machine.Jobs, step)
 	})
 }
 
@@ -61,29 +60,4 @@ func (b *backupService) OpenBackup(ctx context.Context) (backup.Image, error) {
 	}
 	image, err := b.machine.Database.OpenBackup()
 	return image, b.router.ClassifyReadError(err)
-}
-
-// Restore implements service.Backups.
-func (b *backupService) Restore(ctx context.Context, source io.Reader, overwrite bool) (warnings []string, err error) {
-	if err := b.waitForLeaderState(ctx); err != nil {
-		return nil, err
-	}
-	ticket, err := b.calls.issueRestoreTicket(ctx, none{}) // The ticket precedes the upload, which can take any time.
-	if err != nil {
-		return nil, err
-	}
-	local := b.machine.Database
-	file, err := importer.Import(source, local.TemporaryDirectory, func() *query.Error { return local.CheckCanceled(ctx) })
-	if err != nil {
-		return nil, err
-	}
-	defer file.Reset()
-	return file.Warnings, job.SendRestore(file, overwrite, func(step job.RestoreStep) error {
-		if err := local.CheckCanceled(ctx); err != nil && step.Action != job.RestoreAbort {
-			return err
-		}
-		step.Ticket, step.MaxKeyTime = ticket, file.MaxKeyTime
-		_, err := b.calls.restoreStep(context.WithoutCancel(ctx), step)
-		return err
-	})
 }

@@ -3,12 +3,16 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
+	"quorate/internal/service/backup"
 )
 
 func TestBackupAndRestoreThroughFollowers(t *testing.T) {
@@ -44,4 +48,38 @@ func TestLaggingFollowerServesNoOutdatedBackup(t *testing.T) {
 		backup.Close()
 		t.Fatal("a follower without the acknowledged write served a backup")
 	}
+}
+
+// A backup of this size is replicated before its checksum has arrived.
+func TestStreamedBackupReplacesTheDatabaseOnlyIfItIsIntact(t *testing.T) {
+	require.LongRun(t)
+	const rowCount = minStreamedBackupBytes>>20 + 1
+	cluster := startCluster(t)
+	leader, followers := cluster.waitUntilReady()
+	leader.executeSQL(fmt.Sprintf("INSERT INTO items SELECT value, zeroblob(1 << 20) FROM generate_series(1, %d)", rowCount))
+	image, err := followers[0].OpenBackup(t.Context())
+	require.NoError(t, err)
+	intact, err := io.ReadAll(image)
+	require.NoError(t, errors.Join(err, image.Close()))
+	leader.executeSQL("DELETE FROM items WHERE id > 1")
+
+	flipped, databaseBytes := bytes.Clone(intact), len(intact)-backup.TrailerBytes
+	flipped[len(flipped)/2] ^= 1
+	corruptWithoutTrailer := bytes.Clone(intact[:databaseBytes])
+	clear(corruptWithoutTrailer[len(corruptWithoutTrailer)/2:])
+	for name, damaged := range map[string][]byte{
+		"checksum": flipped, "truncated": intact[:3<<20], "does not match": intact[:len(intact)-1], "restore: ": corruptWithoutTrailer,
+	} {
+		if _, err := leader.Restore(t.Context(), bytes.NewReader(damaged), true); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("error = %v, expected one with %q", err, name)
+		}
+		leader.expectItemCount(1)
+	}
+	for n, source := range map[*testNode][]byte{followers[1]: intact, leader: intact[:databaseBytes]} {
+		_, err = n.Restore(t.Context(), bytes.NewReader(source), true)
+		require.NoError(t, err)
+		leader.expectItemCount(rowCount)
+		leader.executeSQL("DELETE FROM items WHERE id > 1")
+	}
+	cluster.expectConsistency()
 }

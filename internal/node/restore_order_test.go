@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/s2"
-
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/sql/job"
@@ -69,7 +67,7 @@ func TestRepeatedRestoreStepsChangeNothing(t *testing.T) {
 	image, err := io.ReadAll(backup)
 	require.NoError(t, errors.Join(err, backup.Close()))
 	steps := []job.RestoreStep{
-		{Action: job.RestoreBegin}, {Action: job.RestorePages, CompressedPages: s2.Encode(nil, image)},
+		{Action: job.RestoreBegin}, {Action: job.RestorePages, Pages: image},
 		{Action: job.RestoreFinish, Offset: int64(len(image))},
 	}
 	for index := range steps {

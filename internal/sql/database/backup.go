@@ -54,3 +54,14 @@ func (b *backupReader) Close() error {
 	}
 	return nil
 }
+
+// OpenStagedFile returns the pages that the restore with restoreID has staged in version, or nil if it has ended.
+// The file must not be written.
+func (d *Database) OpenStagedFile(version *pagestore.Version, restoreID uint64) (*session.DatabaseFile, error) {
+	_, state, err := d.OpenLivePages(version)
+	if err != nil || state.RestoreID != restoreID {
+		return nil, err
+	}
+	staged := LivePages{version: version, space: state.StagingSpace()}
+	return &session.DatabaseFile{Pages: &overlayPages{LivePages: staged, pageCount: staged.PageCount(), changed: d.NewPrivatePages()}}, nil
+}

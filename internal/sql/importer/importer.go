@@ -73,10 +73,18 @@ func Import(source io.Reader, temporaryDirectory string, poll func() *query.Erro
 		return &Database{TemporaryFile: job.file, Warnings: job.warnings, MaxKeyTime: job.maxKeyTime}, nil
 	}
 	job.file.Reset()
-	if failure, found := errors.AsType[*query.Error](err); found {
-		return nil, &query.Error{Class: failure.Class, SQLiteCode: failure.SQLiteCode, Message: "restore: " + err.Error()}
+	return nil, ConvertError(err)
+}
+
+// ConvertError returns the *query.Error that reports err, a failure to read or accept the input of a restore, or nil.
+func ConvertError(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil, query.NewError(query.ClassInvalid, "restore: %v", err)
+	if failure, found := errors.AsType[*query.Error](err); found {
+		return &query.Error{Class: failure.Class, SQLiteCode: failure.SQLiteCode, Message: "restore: " + err.Error()}
+	}
+	return query.NewError(query.ClassInvalid, "restore: %v", err)
 }
 
 // importJob is the state of one Import. It is also the sqlite.Host of its connections.

@@ -2,6 +2,8 @@ package job
 
 import (
 	"cmp"
+	"encoding/base64"
+	"fmt"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -41,8 +43,29 @@ type RestoreStep struct {
 	// MaxKeyTime is the argument of writer.Restore.SetMaxKeyTime.
 	MaxKeyTime uint64
 	// Offset is the size in bytes of the pages that the earlier steps carried.
-	Offset          int64
-	CompressedPages []byte
+	Offset int64
+	Pages  RestorePageBytes `json:"CompressedPages"`
+}
+
+// RestorePageBytes holds whole pages. Between nodes, they travel as an S2 block in base64.
+type RestorePageBytes []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (p RestorePageBytes) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, s2.Encode(nil, p)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *RestorePageBytes) UnmarshalText(text []byte) error {
+	compressed, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	if length, _ := s2.DecodedLen(compressed); length > restoreChunkBytes {
+		return fmt.Errorf("restore step has %d bytes, the limit is %d", length, restoreChunkBytes)
+	}
+	*p, err = s2.Decode(nil, compressed)
+	return err
 }
 
 // IssueRestoreTicket orders a restore among the others before its input has arrived. It disturbs none of them.
@@ -59,25 +82,26 @@ func (m *Manager) IssueRestoreTicket() (ticket uint64, _ error) {
 }
 
 // RunRestoreStep returns once step has committed. A repeated step succeeds without a change.
-func (m *Manager) RunRestoreStep(step RestoreStep) error {
+func (m *Manager) RunRestoreStep(step RestoreStep) error { return m.runRestoreStep(step, func() {}) }
+
+// runRestoreStep calls onApplied on the writer, unless step fails there.
+func (m *Manager) runRestoreStep(step RestoreStep, onApplied func()) error {
 	e, err := m.getEpoch()
 	if err != nil {
 		return err
 	}
-	var pages []byte
-	if step.Action == RestorePages {
-		if length, _ := s2.DecodedLen(step.CompressedPages); length > restoreChunkBytes {
-			return query.NewError(query.ClassInvalid, "restore step has %d bytes, the limit is %d", length, restoreChunkBytes)
+	_, runError, commitError := e.RunStep(func(head *writer.Head) error {
+		err := m.applyRestoreStep(e, head, step)
+		if err == nil {
+			onApplied()
 		}
-		if pages, err = s2.Decode(nil, step.CompressedPages); err != nil {
-			return query.NewError(query.ClassInvalid, "decode a restore step: %v", err)
-		}
-	}
-	_, runError, commitError := e.RunStep(func(head *writer.Head) error { return m.applyRestoreStep(e, head, step, pages) })
+		return err
+	})
 	return cmp.Or(commitError, runError)
 }
 
-func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep, pages []byte) error {
+func (m *Manager) applyRestoreStep(e *epoch, head *writer.Head, step RestoreStep) error {
+	pages := step.Pages
 	if head.IsRestoreFinished(step.RestoreID) {
 		return nil
 	}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/klauspost/compress/s2"
-
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -48,7 +46,7 @@ func TestRestoreFreesALargeSpaceInSeveralSteps(t *testing.T) {
 
 	step := job.RestoreStep{Action: job.RestoreBegin, RestoreID: 1, Overwrite: true}
 	require.NoError(t, node.runRestoreSteps(step))
-	step.Action, step.CompressedPages = job.RestorePages, s2.Encode(nil, make([]byte, 1<<20))
+	step.Action, step.Pages = job.RestorePages, make([]byte, 1<<20)
 	for ; step.Offset < mebibyteCount<<20; step.Offset += 1 << 20 {
 		require.NoError(t, node.runRestoreSteps(step))
 	}

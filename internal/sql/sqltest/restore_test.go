@@ -28,10 +28,11 @@ func (n *testNode) listRestoreSteps(source []byte, overwrite bool) (steps []job.
 	file, err := importer.Import(bytes.NewReader(source), n.t.TempDir(), func() *query.Error { return nil })
 	require.NoError(n.t, err)
 	defer file.Reset()
-	require.NoError(n.t, job.SendRestore(file, overwrite, func(step job.RestoreStep) error {
+	require.NoError(n.t, job.RestoreSender{Overwrite: overwrite, Send: func(step job.RestoreStep) error {
+		step.Pages = bytes.Clone(step.Pages)
 		steps = append(steps, step)
 		return nil
-	}))
+	}}.SendFile(io.NewSectionReader(file, 0, file.Size()), file.Size()))
 	return steps
 }
 

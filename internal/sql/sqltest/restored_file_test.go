@@ -10,7 +10,6 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/importer"
 	"quorate/internal/sql/job"
-	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -31,11 +30,7 @@ func invalidatePageCount(file []byte) []byte {
 
 // installFile bypasses the importer, to reach the states that an earlier release could store.
 func (n *testNode) installFile(content []byte) {
-	file := sqlite.NewTemporaryFile(n.t.TempDir())
-	defer file.Reset()
-	_, err := file.WriteAt(content, 0)
-	require.NoError(n.t, err)
-	require.NoError(n.t, job.SendRestore(file, true, func(step job.RestoreStep) error { return n.runRestoreSteps(step) }))
+	require.NoError(n.t, job.RestoreSender{Overwrite: true, Send: n.Jobs.RunRestoreStep}.SendFile(bytes.NewReader(content), int64(len(content))))
 }
 
 func TestJobsAndBackupsKeepUnusualFilesValid(t *testing.T) {
