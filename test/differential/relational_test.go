@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/harness/differential"
 	"quorate/internal/harness/querygen"
+	"quorate/internal/harness/require"
 )
 
 var (
@@ -26,8 +27,14 @@ func TestGeneratedRelationalStatements(t *testing.T) {
 			for range drawCount {
 				statements = append(statements, generator.DrawStatements()...)
 			}
+			// With this optimization, PostgreSQL 18.6 ignores some conditions of HAVING over a ROLLUP.
+			require.NoError(t, pair.Reference.Exec(t.Context(), "SET enable_self_join_elimination = off").Close())
 			for _, sql := range statements {
-				expected, actual := pair.Run(t, &differential.Statement{SQL: sql, IsUnordered: true})
+				statement := &differential.Statement{SQL: sql, IsUnordered: true}
+				if seed%2 == 0 {
+					statement.SQL, statement.Parameters = querygen.ExtractParameters(sql)
+				}
+				expected, actual := pair.Run(t, statement)
 				// PostgreSQL cannot plan a FULL JOIN whose condition it has simplified.
 				if strings.HasPrefix(expected.Message, "FULL JOIN is only supported") {
 					if !strings.HasPrefix(sql, "SELECT") {

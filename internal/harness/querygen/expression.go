@@ -73,3 +73,24 @@ func (g *Generator) drawCondition(visible []column, depth int) string {
 	}
 	return "(" + draw(kind) + operator + draw(kind) + ")"
 }
+
+// drawRestriction returns a condition of the forms that package optimize rewrites.
+func (g *Generator) drawRestriction(visible []column) string {
+	c := pick(g, visible...)
+	value, other := g.drawLiteral(c.kind), g.drawLiteral(c.kind)
+	comparison := c.sql + pick(g, " = ", " = ", " = ", " <> ", " < ", " >= ") + value
+	return "(" + pick(g, comparison, comparison, comparison, c.sql+" IN ("+value+", "+other+")", c.sql+" IS NOT NULL", c.sql+" IS NULL",
+		other+" IS NULL OR "+comparison, value+" = "+other+" OR "+comparison, "NOT ("+comparison+")", "NOT ("+comparison+" OR "+pick(g, visible...).sql+" IS NOT NULL)",
+		"("+comparison+") = "+g.drawLiteral(kindBoolean), "("+comparison+") = false", "CASE WHEN "+value+" > "+other+" THEN "+comparison+" ELSE "+g.drawLiteral(kindBoolean)+" END",
+		c.sql+" = coalesce("+value+", "+c.sql+")") + ")"
+}
+
+// drawSemiJoin returns an EXISTS or an IN over a plain subquery.
+func (g *Generator) drawSemiJoin(visible []column, depth int) string {
+	from, local := g.drawFromItem(visible, nil, depth-1)
+	key, filter := pick(g, visible...), " WHERE "+pick(g, "true", g.drawRestriction(local), g.drawRestriction(local), g.drawEquality(local, visible))
+	if g.random.IntN(2) == 0 {
+		return key.sql + " IN (SELECT " + g.drawColumn(local, key.kind) + " FROM " + from + filter + ")"
+	}
+	return "EXISTS (SELECT FROM " + from + filter + " AND " + g.drawEquality(local, visible) + ")"
+}

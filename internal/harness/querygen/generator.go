@@ -5,7 +5,7 @@ package querygen
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -40,8 +40,10 @@ type column struct {
 
 // Generator draws statements whose results PostgreSQL defines up to the order of rows and the scale of numerics.
 type Generator struct {
-	random     *rand.Rand
-	aliasCount int
+	// random draws the shape of a statement, and constants its literals, so that a shape can recur with other values.
+	random, constants *rand.Rand
+	shapeSeed         uint64
+	aliasCount        int
 	// commonTables holds the names in scope, with the kinds of their columns.
 	commonTables []commonTable
 }
@@ -52,7 +54,9 @@ type commonTable struct {
 }
 
 // New returns a Generator whose statements depend only on seed.
-func New(seed uint64) *Generator { return &Generator{random: rand.New(rand.NewPCG(seed, 0))} }
+func New(seed uint64) *Generator {
+	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), constants: rand.New(rand.NewPCG(seed, 1))}
+}
 
 func pick[T any](g *Generator, choices ...T) T { return choices[g.random.IntN(len(choices))] }
 
@@ -73,10 +77,25 @@ func (g *Generator) newAlias() string {
 }
 
 func (g *Generator) drawLiteral(kind valueKind) string {
-	if g.random.IntN(8) == 0 {
-		return "NULL::" + kindNames[kind]
+	value := "NULL"
+	if g.constants.IntN(8) > 0 {
+		value = kindLiterals[kind][g.constants.IntN(len(kindLiterals[kind]))]
 	}
-	return "(" + pick(g, kindLiterals[kind]...) + ")::" + kindNames[kind]
+	return "CAST(" + value + " AS " + kindNames[kind] + ")"
+}
+
+var literalPattern = regexp.MustCompile(`CAST\(('[^']*'|[^ ]+) AS `)
+
+// ExtractParameters replaces the drawn literals of sql by parameters, and returns their values.
+func ExtractParameters(sql string) (text string, values [][]byte) {
+	text = literalPattern.ReplaceAllStringFunc(sql, func(match string) string {
+		literal := literalPattern.FindStringSubmatch(match)[1]
+		if values = append(values, []byte(strings.Trim(literal, "'"))); literal == "NULL" {
+			values[len(values)-1] = nil
+		}
+		return "CAST($" + strconv.Itoa(len(values)) + " AS "
+	})
+	return text, values
 }
 
 // DrawSchema returns the statements that create and fill the tables.
@@ -85,6 +104,12 @@ func (g *Generator) DrawSchema() []string {
 	statements := []string{
 		"CREATE TABLE plain (id bigint PRIMARY KEY, " + columns, "CREATE TABLE indexed (id bigint PRIMARY KEY, " + columns, "CREATE TABLE keyless (id bigint, " + columns,
 		"CREATE INDEX ON indexed (i, j)", "CREATE INDEX ON indexed (n)", "CREATE INDEX ON indexed (t DESC)", "CREATE INDEX ON indexed (d) WHERE b", "CREATE INDEX ON indexed (lower(t))",
+		"CREATE INDEX ON indexed (j) WHERE i IN (1, 2)", "CREATE INDEX ON keyless (j) WHERE t = 'a' OR t > 'b'", "CREATE INDEX ON keyless (i) WHERE i IS NOT NULL AND j <> 1",
+		"CREATE VIEW narrow AS SELECT * FROM plain WHERE j < 2",
+	}
+	if g.random.IntN(3) == 0 { // A trigger makes a write change one row at a time.
+		statements = append(statements, "CREATE FUNCTION change_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF new.i = 4 THEN RETURN NULL; END IF; new.d := new.d + 1; RETURN coalesce(new, old); END'",
+			"CREATE TRIGGER change_row BEFORE INSERT OR UPDATE OR DELETE ON "+pick(g, tableNames...)+" FOR EACH ROW EXECUTE FUNCTION change_row()")
 	}
 	return append(statements, g.drawRows()...)
 }
@@ -92,8 +117,8 @@ func (g *Generator) DrawSchema() []string {
 func (g *Generator) drawRows() (statements []string) {
 	for _, table := range tableNames {
 		var rows []string
-		for id := range 3 + g.random.IntN(4) {
-			rows = append(rows, fmt.Sprintf("(%d, %s, %d, %s, %s, %s, %s)", id, g.drawLiteral(kindInteger), g.random.IntN(3), g.drawLiteral(kindNumeric),
+		for id := range 3 + g.constants.IntN(4) {
+			rows = append(rows, fmt.Sprintf("(%d, %s, %d, %s, %s, %s, %s)", id, g.drawLiteral(kindInteger), g.constants.IntN(3), g.drawLiteral(kindNumeric),
 				g.drawLiteral(kindText), g.drawLiteral(kindBoolean), g.drawLiteral(kindDate)))
 		}
 		statements = append(statements, "DELETE FROM "+table, "INSERT INTO "+table+" VALUES "+strings.Join(rows, ", "))
@@ -117,48 +142,18 @@ func (g *Generator) drawRead(depth int) string {
 	return "SELECT " + formatOutputs(listAliasColumns("r", kinds)) + " FROM (" + g.drawQuery(nil, kinds, depth) + ") r"
 }
 
-// drawWrite returns a write with RETURNING, whose columns are c1, c2 and so on.
-func (g *Generator) drawWrite(depth int) (sql string, kinds []valueKind) {
-	table, alias := pick(g, tableNames...), g.newAlias()
-	own := listTableColumns(alias)
-	visible, from := own, ""
-	if g.random.IntN(2) == 0 { // A key joins at most one row, so the result does not depend on the plan.
-		other := g.newAlias()
-		visible, from = slices.Concat(own, listTableColumns(other)), pick(g, tableNames[:2]...)+" "+other+" WHERE "+other+".id = "+g.drawColumn(own, kindInteger)
-	}
-	filter := g.drawFilter(nil, visible, depth)
-	if from != "" {
-		filter = strings.Replace(filter, " WHERE ", " AND ", 1)
-	}
-	assigned := pick(g, tableColumns[1], tableColumns[3], tableColumns[4], tableColumns[5])
-	switch g.random.IntN(4) {
-	case 0:
-		sql, visible = "INSERT INTO "+table+" AS "+alias+" (id, j, "+assigned.sql+") SELECT DISTINCT ON (c1) c1, 1, c2 FROM ("+
-			g.drawQuery(nil, []valueKind{kindInteger, assigned.kind}, depth)+") s WHERE c1 IS NOT NULL ORDER BY c1, c2 ON CONFLICT DO NOTHING", own
-	case 1:
-		sql = "DELETE FROM " + table + " " + alias + strings.TrimSuffix(" USING "+from, " USING ") + filter
-	default:
-		sql = "UPDATE " + table + " " + alias + " SET " + assigned.sql + " = " + g.drawExpression(visible, assigned.kind, depth) + strings.TrimSuffix(" FROM "+from, " FROM ") + filter
-	}
-	var outputs []string
-	for index, kind := range g.drawKinds() {
-		outputs, kinds = append(outputs, formatOutputs([]column{{g.drawExpression(visible, kind, depth), kind}})+" AS c"+strconv.Itoa(index+1)), append(kinds, kind)
-	}
-	return sql + " RETURNING " + strings.Join(outputs, ", "), kinds
-}
-
-// DrawStatements returns a query, or a write followed by queries for its effects and by new rows.
+// DrawStatements returns a query, or a write followed by queries for its effects and by new rows. A third of the
+// statements have the shape of the previous one.
 func (g *Generator) DrawStatements() []string {
+	if g.shapeSeed == 0 || g.constants.IntN(3) > 0 {
+		g.shapeSeed = g.constants.Uint64()
+	}
+	g.random, g.aliasCount = rand.New(rand.NewPCG(g.shapeSeed, 0)), 0
 	depth := 1 + g.random.IntN(3)
-	if g.aliasCount = 0; g.random.IntN(6) > 0 {
+	if g.random.IntN(5) > 0 {
 		return []string{g.drawRead(depth)}
 	}
-	sql, kinds := g.drawWrite(min(depth, 2))
-	if g.random.IntN(2) == 0 {
-		g.commonTables = []commonTable{{"written", kinds}}
-		sql, g.commonTables = "WITH written AS ("+sql+") "+g.drawRead(depth), nil
-	}
-	statements := []string{sql}
+	statements := []string{g.drawWrites(min(depth, 2))}
 	for _, table := range tableNames {
 		statements = append(statements, "SELECT "+formatOutputs(tableColumns)+" FROM "+table)
 	}

@@ -24,7 +24,7 @@ func listTableColumns(alias string) (columns []column) {
 func (g *Generator) drawFromItem(outer, lateral []column, depth int) (sql string, columns []column) {
 	alias, kinds := g.newAlias(), g.drawKinds()
 	switch choice := g.random.IntN(12); {
-	case choice == 0 && len(g.commonTables) > 0:
+	case choice < 2 && len(g.commonTables) > 0:
 		table := pick(g, g.commonTables...)
 		return table.name + " " + alias, listAliasColumns(alias, table.kinds)
 	case depth <= 0 || choice < 4:
@@ -50,7 +50,7 @@ func (g *Generator) drawFromItem(outer, lateral []column, depth int) (sql string
 	columns = slices.Concat(leftColumns, rightColumns)
 	condition := g.drawEquality(leftColumns, rightColumns)
 	if g.random.IntN(2) == 0 {
-		condition += " AND " + g.drawCondition(slices.Concat(outer, columns), 1)
+		condition += " AND " + pick(g, g.drawCondition(slices.Concat(outer, columns), 1), g.drawRestriction(columns))
 	}
 	return "(" + left + keyword + right + " ON " + condition + ")", columns
 }
@@ -94,8 +94,14 @@ func (g *Generator) drawFilter(outer, local []column, depth int) string {
 	if len(outer) > 0 && g.random.IntN(3) > 0 {
 		terms = append(terms, g.drawEquality(local, outer))
 	}
-	for range g.random.IntN(5) / 2 {
+	for range g.random.IntN(6) / 3 {
 		terms = append(terms, g.drawCondition(slices.Concat(outer, local, local), depth))
+	}
+	for range g.random.IntN(5) / 2 {
+		terms = append(terms, g.drawRestriction(local))
+	}
+	if depth > 0 && g.random.IntN(5) == 0 {
+		terms = append(terms, g.drawSemiJoin(local, depth))
 	}
 	if terms == nil {
 		return ""
@@ -114,9 +120,26 @@ func (g *Generator) drawQuery(outer []column, kinds []valueKind, depth int) stri
 		g.commonTables = append(g.commonTables, table)
 		defer func() { g.commonTables = g.commonTables[:len(g.commonTables)-1] }()
 		return definition + g.drawSelect(outer, table.name+" "+alias, listAliasColumns(alias, table.kinds), kinds, depth)
+	case choice == 2 && depth > 1 && g.random.IntN(2) == 0:
+		return g.drawRecursion(outer, kinds, depth)
 	}
 	from, local := g.drawFromItem(outer, nil, depth)
 	return g.drawSelect(outer, from, local, kinds, depth)
+}
+
+// drawRecursion returns a query over a recursive table, whose column c2 counts the iterations.
+func (g *Generator) drawRecursion(outer []column, kinds []valueKind, depth int) string {
+	name, previous, joined, alias, kind := g.newAlias(), g.newAlias(), g.newAlias(), g.newAlias(), g.drawKind()
+	ownKinds := []valueKind{kind, kindInteger}
+	left, right := listAliasColumns(previous, ownKinds), listTableColumns(joined)
+	value := g.drawExpression(slices.Concat(left, right), kind, 1)
+	if kind == kindInteger && g.random.IntN(3) == 0 {
+		value = "rank() OVER (ORDER BY " + pick(g, right...).sql + ")"
+	}
+	term := "SELECT " + pick(g, "", "", "DISTINCT ") + value + ", " + previous + ".c2 + 1 FROM " + pick(g, name, name, "(TABLE "+name+")") + " " + previous +
+		pick(g, " JOIN ", " LEFT JOIN ") + pick(g, tableNames...) + " " + joined + " ON " + g.drawEquality(left, right) + " WHERE " + previous + ".c2 < 2"
+	return "WITH RECURSIVE " + name + " (c1, c2) AS (SELECT c1, 0::bigint FROM (" + g.drawQuery(outer, ownKinds[:1], 0) + ") s UNION " + pick(g, "", "ALL ") + term + ") " +
+		g.drawSelect(outer, name+" "+alias, listAliasColumns(alias, ownKinds), kinds, depth-1)
 }
 
 func (g *Generator) drawSelect(outer []column, from string, local []column, kinds []valueKind, depth int) string {
@@ -132,8 +155,9 @@ func (g *Generator) drawSelect(outer []column, from string, local []column, kind
 			clauses += " GROUP BY " + pick(g, "", "", "ROLLUP ") + "(" + keys[0].sql + ", " + keys[len(keys)-1].sql + ")"
 		}
 		local = append(keys, g.drawAggregate(local, false), g.drawAggregate(local, false))
-		// An aggregate in a subquery that reads only this query is refused.
-		depth = 0
+		if depth = min(depth, 1); slices.ContainsFunc(local, func(c column) bool { return c.sql == "count(*)" }) { // In a subquery it would count the rows of that.
+			depth = 0
+		}
 		clauses += " HAVING " + pick(g, "true", "true", g.drawEquality(local, local), pick(g, local...).sql+" IS NOT NULL")
 	}
 	if g.random.IntN(6) == 0 {

@@ -21,10 +21,6 @@ func newInteger(integerType *types.Type, number int64) *ir.Const {
 	return &ir.Const{Typed: ir.NewTyped(integerType), Value: query.NewInteger(number), Text: strconv.FormatInt(number, 10)}
 }
 
-func newBoolean(isTrue bool) *ir.Const {
-	return &ir.Const{Typed: ir.NewTyped(types.Bool), Value: types.NewBool(isTrue), Text: strconv.FormatBool(isTrue)}
-}
-
 func newUntypedLiteral(text string) *ir.Const {
 	return &ir.Const{Typed: ir.NewTyped(types.Unknown), Value: query.NewText(text), Text: text}
 }
@@ -39,7 +35,7 @@ func analyzeConstant(s *scope, node *ast.A_Const) (constant *ir.Const) {
 	case *ast.A_Const_Sval:
 		constant = newUntypedLiteral(value.Sval.GetSval())
 	case *ast.A_Const_Boolval:
-		return newBoolean(value.Boolval.GetBoolval())
+		return ir.NewBoolean(value.Boolval.GetBoolval())
 	case *ast.A_Const_Bsval:
 		text := value.Bsval.GetBsval()
 		return &ir.Const{Typed: ir.NewTyped(types.Bit), Value: requireValue(types.Bit.ParseText(s.Types, []byte(text))), Text: text}

@@ -118,24 +118,13 @@ func newTest(operand ir.Expr, predicate ir.Predicate) ir.Expr {
 	return &ir.Test{Typed: ir.NewTyped(types.Bool), Operand: operand, Predicate: predicate}
 }
 
-// newLogical returns a single operand of AND or OR as it is.
-func newLogical(operator ir.LogicalOperator, operands ...ir.Expr) ir.Expr {
-	switch {
-	case len(operands) == 0:
-		return newBoolean(operator == ir.And)
-	case len(operands) == 1 && operator != ir.Not:
-		return operands[0]
-	}
-	return &ir.Logical{Typed: ir.NewTyped(types.Bool), Operator: operator, Operands: operands}
-}
-
 func analyzeLogical(s *scope, node *ast.BoolExpr) ir.Expr {
 	operator := strings.TrimSuffix(node.Boolop.String(), "_EXPR")
 	operands := make([]ir.Expr, len(node.Args))
 	for index, argument := range node.Args {
 		operands[index] = coerceArgument(s, analyzeExpr(s, argument), types.Bool, operator)
 	}
-	return newLogical(ir.LogicalOperator(operator), operands...)
+	return ir.NewLogical(ir.LogicalOperator(operator), operands...)
 }
 
 // analyzeNullTest tests all fields of a record.
@@ -154,7 +143,7 @@ func analyzeNullTest(s *scope, node *ast.NullTest) ir.Expr {
 	for index, field := range requireFields(operand) {
 		tests = append(tests, newTest(selectField(operand, index, field), predicate))
 	}
-	return newLogical(ir.And, tests...)
+	return ir.NewLogical(ir.And, tests...)
 }
 
 func refuseSetFunctions(s *scope, expression ir.Expr, construct string) {

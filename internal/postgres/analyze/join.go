@@ -100,7 +100,7 @@ func mergeColumns(s *scope, join *ir.Join, left, right []namedExpr) (merged []na
 		merged = append(merged, namedExpr{name, value})
 	}
 	if terms != nil {
-		join.Condition = newLogical(ir.And, terms...)
+		join.Condition = ir.NewLogical(ir.And, terms...)
 	}
 	return slices.Concat(merged, left, right)
 }

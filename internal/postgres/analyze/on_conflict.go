@@ -6,7 +6,6 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/ir"
-	"quorate/internal/postgres/types"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -63,7 +62,7 @@ func inferArbiters(s *scope, target *ir.Source, node *ast.InferClause) (arbiters
 			continue
 		}
 		if index := analyzeIndex(s, target, relation); containsAll(keys, index.Keys) && containsAll(index.Keys, keys) {
-			if hasKeys = true; !slices.ContainsFunc(ir.SplitConjunction(index.Predicate), func(required ir.Expr) bool { return !isImplied(required, terms) }) {
+			if hasKeys = true; !slices.ContainsFunc(ir.SplitConjunction(index.Predicate), func(required ir.Expr) bool { return !ir.IsImplied(required, terms) }) {
 				arbiters = append(arbiters, index)
 			}
 		}
@@ -75,40 +74,6 @@ func inferArbiters(s *scope, target *ir.Source, node *ast.InferClause) (arbiters
 		fail(sqlstate.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 	}
 	return arbiters
-}
-
-// isImplied reports whether the conjunction terms has required, an alternative of it, or a comparison that proves it.
-func isImplied(required ir.Expr, terms []ir.Expr) bool {
-	switch node := required.(type) {
-	case *ir.Logical:
-		if node.Operator == ir.Or && slices.ContainsFunc(node.Operands, func(alternative ir.Expr) bool { return isImplied(alternative, terms) }) {
-			return true
-		}
-	case *ir.Test:
-		if node.Predicate == ir.IsNotNull && slices.ContainsFunc(terms, func(term ir.Expr) bool {
-			call, isCall := term.(*ir.Call)
-			return isCall && call.Function.IsStrict && findEqual(call.Arguments, node.Operand) >= 0
-		}) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(terms, func(term ir.Expr) bool { return ir.Equal(simplifyBoolean(term), simplifyBoolean(required)) })
-}
-
-// simplifyBoolean turns a comparison with true or false into its other operand, or the negation of that.
-func simplifyBoolean(term ir.Expr) ir.Expr {
-	call, isCall := term.(*ir.Call)
-	if !isCall || call.Function.Native != "=" {
-		return term
-	}
-	constant, isConstant := call.Arguments[1].(*ir.Const)
-	if !isConstant || constant.Type != types.Bool || constant.IsNull() {
-		return term
-	}
-	if constant.Pin(); constant.Value.Integer() == 0 {
-		return newLogical(ir.Not, call.Arguments[0])
-	}
-	return call.Arguments[0]
 }
 
 func containsAll(expressions, sought []ir.Expr) bool {

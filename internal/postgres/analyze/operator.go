@@ -96,7 +96,7 @@ func analyzeOperation(s *scope, node *ast.A_Expr) ir.Expr {
 	case ast.A_Expr_Kind_AEXPR_DISTINCT:
 		return analyzeDistinct(s, node)
 	case ast.A_Expr_Kind_AEXPR_NOT_DISTINCT:
-		return newLogical(ir.Not, analyzeDistinct(s, node))
+		return ir.NewLogical(ir.Not, analyzeDistinct(s, node))
 	case ast.A_Expr_Kind_AEXPR_NULLIF:
 		equality := buildOperator(s, "=", analyzeExpr(s, node.Lexpr), analyzeExpr(s, node.Rexpr))
 		return &ir.NullIf{Typed: equality.Arguments[0].GetType(), Equality: equality}
@@ -161,9 +161,9 @@ func compareRows(s *scope, operator string, left, right []ir.Expr) ir.Expr {
 	}
 	switch {
 	case operator == "=" || len(terms) == 1:
-		return newLogical(ir.And, terms...)
+		return ir.NewLogical(ir.And, terms...)
 	case operator == "<>":
-		return newLogical(ir.Or, terms...)
+		return ir.NewLogical(ir.Or, terms...)
 	case !slices.Contains([]string{"<", "<=", ">", ">="}, operator):
 		fail(sqlstate.FeatureNotSupported, "could not determine interpretation of row comparison operator %s", operator)
 	}
@@ -186,7 +186,7 @@ func analyzeDistinct(s *scope, node *ast.A_Expr) ir.Expr {
 	for index := range left {
 		terms[index] = &ir.Distinct{Typed: ir.NewTyped(types.Bool), Equality: buildOperator(s, "=", left[index], right[index])}
 	}
-	return newLogical(ir.Or, terms...)
+	return ir.NewLogical(ir.Or, terms...)
 }
 
 func analyzeBetween(s *scope, node *ast.A_Expr) ir.Expr {
@@ -195,13 +195,13 @@ func analyzeBetween(s *scope, node *ast.A_Expr) ir.Expr {
 		operators, inner, outer = [2]string{"<", ">"}, ir.Or, ir.And
 	}
 	analyzeRange := func(lower, upper *ast.Node) ir.Expr {
-		return newLogical(inner, analyzeOperator(s, operators[0], node.Lexpr, lower, node.Location), analyzeOperator(s, operators[1], node.Lexpr, upper, node.Location))
+		return ir.NewLogical(inner, analyzeOperator(s, operators[0], node.Lexpr, lower, node.Location), analyzeOperator(s, operators[1], node.Lexpr, upper, node.Location))
 	}
 	bounds := node.Rexpr.GetList().Items
 	if node.Kind == ast.A_Expr_Kind_AEXPR_BETWEEN || node.Kind == ast.A_Expr_Kind_AEXPR_NOT_BETWEEN {
 		return analyzeRange(bounds[0], bounds[1])
 	}
-	return newLogical(outer, analyzeRange(bounds[0], bounds[1]), analyzeRange(bounds[1], bounds[0]))
+	return ir.NewLogical(outer, analyzeRange(bounds[0], bounds[1]), analyzeRange(bounds[1], bounds[0]))
 }
 
 // analyzeIn compares the items that read no column of this level as one array, if they have a common type, and the
@@ -244,7 +244,7 @@ func analyzeIn(s *scope, node *ast.A_Expr) ir.Expr {
 			terms = append(terms, buildOperator(s, operator, takeLeft(), item))
 		}
 	}
-	return newLogical(combiner, terms...)
+	return ir.NewLogical(combiner, terms...)
 }
 
 func buildQuantified(s *scope, operator string, left, array ir.Expr, isAll bool) ir.Expr {

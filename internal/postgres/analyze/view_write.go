@@ -78,7 +78,7 @@ func (v *writtenView) listFilters() []ir.Expr {
 // addViewFilters restricts condition, which may be nil, to the rows of the view that s writes.
 func addViewFilters(s *scope, condition ir.Expr) ir.Expr {
 	if filters := s.view.listFilters(); filters != nil {
-		return newLogical(ir.And, slices.Concat(filters, ir.SplitConjunction(condition))...)
+		return ir.NewLogical(ir.And, slices.Concat(filters, ir.SplitConjunction(condition))...)
 	}
 	return condition
 }

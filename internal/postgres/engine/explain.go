@@ -88,7 +88,7 @@ func (e *Executor) compileExplain(statement *ast.ExplainStmt) (compiled explanat
 		}
 	}
 	if !isPlanned(statement.Query) {
-		return compiled, query.NewSQLError(sqlstate.FeatureNotSupported, "EXPLAIN supports only SELECT, INSERT, UPDATE and DELETE")
+		return compiled, query.NewSQLError(sqlstate.FeatureNotSupported, "EXPLAIN supports only SELECT, INSERT, UPDATE, DELETE and MERGE")
 	}
 	compiled.plan, err = e.compileNode(statement.Query, e.statement.SQL, nil)
 	return compiled, err
@@ -107,13 +107,17 @@ func (e *Executor) runExplain(statement *ast.ExplainStmt, results query.ResultWr
 	if err != nil {
 		return err
 	}
-	root := &planNode{Description: compiled.plan.Verb}
-	for index := range compiled.plan.Steps {
+	root, steps := &planNode{Description: compiled.plan.Verb}, compiled.plan.Steps
+	inputs := &lower.Inputs{Context: &e.environment.Context}
+	if inputs.Parameters, err = compiled.plan.AppendParameters(nil, inputs.Context, e.statement.Parameters); err == nil { // GENERIC_PLAN has no values.
+		steps = e.SpecializePlan(boundPlan{compiledPlan: compiled.plan}, inputs).Steps
+	}
+	for index := range steps {
 		parent := root
-		if len(compiled.plan.Steps) > 1 {
+		if len(steps) > 1 {
 			parent = root.addChild(fmt.Sprint("PHASE ", index+1))
 		}
-		if err := e.addStepNodes(parent, &compiled.plan.Steps[index]); err != nil {
+		if err := e.addStepNodes(parent, &steps[index]); err != nil {
 			return err
 		}
 	}

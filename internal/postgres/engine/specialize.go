@@ -1,8 +1,43 @@
 package engine
 
 import (
+	"strings"
+
+	"quorate/internal/postgres/analyze"
+	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/lower"
+	"quorate/internal/postgres/scan"
 )
 
 // SpecializePlan returns the variant of plan for the values of inputs.
-func (e *Executor) SpecializePlan(plan boundPlan, _ *lower.Inputs) boundPlan { return plan }
+func (e *Executor) SpecializePlan(plan boundPlan, inputs *lower.Inputs) boundPlan {
+	if !plan.HasVariants() {
+		return plan
+	}
+	inputs.Environment = &e.environment
+	if chosen := plan.Specialize(inputs, specializer{e, plan.literals}); chosen != plan.Plan {
+		variant := *plan.compiledPlan
+		variant.Plan, plan.compiledPlan = chosen, &variant
+	}
+	return plan
+}
+
+// specializer implements lower.Specializer for the running statement.
+type specializer struct {
+	*Executor
+	literals []scan.Literal
+}
+
+func (s specializer) Analyze() *ir.Statement {
+	context := s.getAnalysisContext()
+	context.SQL, context.ParameterTypes, context.Literals = strings.Clone(s.statement.SQL), s.statement.ParameterTypes, s.literals
+	node, _ := scan.Parse(context.SQL)
+	if explanation := node.GetExplainStmt(); explanation != nil {
+		node = explanation.Query
+	}
+	if !isPlanned(node) {
+		return nil
+	}
+	statement, _ := analyze.AnalyzeStatement(context, node)
+	return statement
+}

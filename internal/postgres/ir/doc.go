@@ -5,5 +5,5 @@
 // SQLite: package lower, a report executor and the functions that print definitions all read the same tree.
 //
 // A column is identified by the pointer to its Source and an index. A subquery is therefore correlated exactly if it
-// references a Source that it does not contain. Expressions form a tree, and are immutable after the analysis.
+// references a Source that it does not contain. Expressions form a tree, and only package optimize changes them after the analysis.
 package ir

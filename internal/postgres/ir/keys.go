@@ -26,21 +26,6 @@ func (q *Query) ListOutputs() []Expr {
 	return outputs
 }
 
-// SplitConjunction returns the operands of nested ANDs. condition may be nil.
-func SplitConjunction(condition Expr) (terms []Expr) {
-	logical, isLogical := condition.(*Logical)
-	switch {
-	case condition == nil:
-		return nil
-	case !isLogical || logical.Operator != And:
-		return []Expr{condition}
-	}
-	for _, operand := range logical.Operands {
-		terms = append(terms, SplitConjunction(operand)...)
-	}
-	return terms
-}
-
 // StripRelabeling returns expression without the casts around it that keep the stored form.
 func StripRelabeling(expression Expr) Expr {
 	for {
@@ -50,4 +35,10 @@ func StripRelabeling(expression Expr) Expr {
 		}
 		expression = cast.Operand
 	}
+}
+
+// AsColumn returns the column whose stored values expression has, or nil.
+func AsColumn(expression Expr) *ColumnRef {
+	reference, _ := StripRelabeling(expression).(*ColumnRef)
+	return reference
 }

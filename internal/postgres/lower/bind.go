@@ -127,7 +127,10 @@ func compileBinding(p *planner, expression ir.Expr) binding {
 		return func(inputs *Inputs) (query.Value, error) { return constant.ParseText(inputs.Context, constant.Text) }
 	}
 	index, sign, valueType, modifier := constant.Literal.Index, "", constant.Type, constant.Modifier
-	if p.isLiteralBound[index] = true; constant.IsNegated {
+	if p != nil {
+		p.isLiteralBound[index] = true
+	}
+	if constant.IsNegated {
 		sign = "-"
 	}
 	compiledText, compiledValue, isDeferred := constant.Text[len(sign):], constant.Value, constant.IsDeferred

@@ -38,7 +38,7 @@ func collateLeftOperand(r *renderer, left ir.Expr, leftSQL string, right ir.Expr
 
 // isStoredColumn reports whether expression is a column that SQLite's schema declares with collation.
 func isStoredColumn(r *renderer, expression ir.Expr, collation types.Collation) bool {
-	reference := asColumn(expression)
+	reference := ir.AsColumn(expression)
 	return reference != nil && r.substitutes[expression] == "" && r.substitutes[reference] == "" && reference.Type.Collation == collation &&
 		(r.isSchema || r.placements[reference.Source].isStored)
 }

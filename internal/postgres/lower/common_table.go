@@ -72,7 +72,7 @@ func renderDefinition(r *renderer, table *ir.CommonTable) string {
 	r.tableNames[table] = name
 	switch {
 	case table.IsRecursive: // Materializing it would keep an outer LIMIT from ending the recursion.
-	case table.IsMaterialized || table.ReferenceCount > 1 && (isVolatile || !table.IsNotMaterialized):
+	case table.IsMaterialized || aggregatesLargeValue(table.Query) || table.ReferenceCount > 1 && (isVolatile || !table.IsNotMaterialized):
 		keyword = " AS MATERIALIZED ("
 	case table.IsNotMaterialized && !isVolatile:
 		keyword = " AS NOT MATERIALIZED ("

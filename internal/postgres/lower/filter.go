@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
 )
@@ -21,7 +22,9 @@ func renderFilter(r *renderer, terms []ir.Expr) string {
 	}
 	texts := make([]string, len(terms))
 	for index, term := range terms {
-		texts[index] = renderFilterTerm(r, term)
+		if texts[index] = renderFilterTerm(r, term); slices.Contains(r.unindexedTerms, term) {
+			texts[index] = "(+" + texts[index] + ")"
+		}
 	}
 	if len(terms) == 1 || len(terms) > maxGuardedTermCount {
 		return joinBalanced(texts, "AND")
@@ -78,15 +81,9 @@ func canDriveSearch(term ir.Expr) bool {
 		return false
 	}
 	isKey := func(usage ir.Usage, side ir.Expr) bool {
-		return len(usage.FreeSources) == 1 && (asColumn(side) != nil || isIndexKey(usage.FreeSources[0], side, nil))
+		return len(usage.FreeSources) == 1 && (ir.AsColumn(side) != nil || optimize.IsIndexKey(usage.FreeSources[0], side, nil))
 	}
 	return left.FreeSources != nil && right.FreeSources != nil || isKey(left, comparison.Arguments[0]) || isKey(right, comparison.Arguments[1])
-}
-
-// asColumn returns the column whose stored values expression has, or nil.
-func asColumn(expression ir.Expr) *ir.ColumnRef {
-	reference, _ := ir.StripRelabeling(expression).(*ir.ColumnRef)
-	return reference
 }
 
 // renderFilterTerm is renderExpr where NULL and false are equivalent. It prefers the forms that can use an index.
@@ -116,7 +113,7 @@ func renderFilterTerm(r *renderer, term ir.Expr) string {
 		if distinct, isDistinct := node.Operands[0].(*ir.Distinct); isDistinct && distinct.Equality.Function.Native == "=" {
 			return renderComparison(r, distinct.Equality, "IS")
 		}
-		if asColumn(node.Operands[0]) != nil {
+		if ir.AsColumn(node.Operands[0]) != nil {
 			return "(" + renderExpr(r, node.Operands[0]) + " = 0)"
 		}
 	}
@@ -148,7 +145,7 @@ func renderQuantified(r *renderer, node *ir.Quantified, isFilter bool) string {
 	// A subquery over the elements is evaluated once if the array is constant, and lets SQLite search an index.
 	usage := ir.GetUsage(node.Array)
 	isPlain := !usage.IsVolatile && !ir.Contains(node.Array, func(e ir.Expr) bool { return ir.IsGroupAggregate(e) || ir.IsWindowCall(e) })
-	isSearch := isFilter && !node.IsAll && asColumn(left) != nil && isIndexKeyAnywhere(asColumn(left))
+	isSearch := isFilter && !node.IsAll && ir.AsColumn(left) != nil && isIndexKeyAnywhere(ir.AsColumn(left))
 	if keyword != "" && !r.isSchema && isPlain && !isBindable(left) && (usage.FreeSources == nil || isSearch) {
 		array := renderExpr(r, node.Array)
 		test := formatTest("SELECT c0 FROM " + findUnnest().FormatCall([]string{array}, listTypes([]ir.Expr{node.Array})))

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
 )
 
 // placement tells how the current SELECT reads a source.
@@ -199,8 +200,19 @@ func placeDerivedTable(r *renderer, source *ir.Source, keepsOrder bool) string {
 		// SQLite does not compute a column that nothing reads, but the effects of its functions must occur.
 		sql = "SELECT * FROM (" + sql + ") AS " + alias + " WHERE typeof(" + strings.Join(listColumns(alias, 1, len(source.Columns)), ") != '' AND typeof(") + ") != ''" + barrier
 	}
+	if aggregatesLargeValue(q) && q.GetUsage().FreeSources == nil {
+		sql = "WITH " + alias + " AS MATERIALIZED (" + sql + ") SELECT * FROM " + alias
+	}
 	r.placements[source] = &placement{alias: alias, columns: listColumns(alias, 1, len(source.Columns)), hasAffinity: true}
 	return "(" + sql + ") AS " + alias
+}
+
+// aggregatesLargeValue reports whether q makes one array or document of many rows. Unless it is materialized, SQLite
+// copies that value for each row that it joins.
+func aggregatesLargeValue(q *ir.Query) bool {
+	return q.Select != nil && q.Select.IsGrouped && q.Select.GroupBy == nil && slices.ContainsFunc(q.Columns, func(column ir.Column) bool {
+		return column.Type.Element != nil || column.Type == types.JSONB
+	})
 }
 
 // listSourceValues returns the SQL of the columns of sources that the statement reads, each followed by its marker and keys.

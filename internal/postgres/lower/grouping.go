@@ -6,11 +6,15 @@ import (
 	"strings"
 
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 )
 
 // applyGrouping nests the grouping where the later phases cannot share its SELECT.
 func (b *selectBuilder) applyGrouping() {
 	s := b.query.Select
+	if b.applyExtrema() {
+		return
+	}
 	// SQLite groups a query without GROUP BY only if its select list has an aggregate.
 	isImplicit := s.GroupBy == nil && !slices.ContainsFunc(s.Targets, hasCertainAggregate)
 	if s.GroupingSets == nil && !isImplicit && !s.HasSetFunctions && !b.hasInSubquery(ir.IsGroupAggregate) &&
@@ -33,6 +37,29 @@ func (b *selectBuilder) applyGrouping() {
 		b.nestQuery(b.renderGroupingSets(inner), inner)
 	}
 	b.where = renderFilter(b.renderer, having)
+}
+
+// applyExtrema gives each min and max a subquery, if the query has only those and indexes have their keys. SQLite
+// searches an index only for a single one.
+func (b *selectBuilder) applyExtrema() bool {
+	r, s := b.renderer, b.query.Select
+	if s.GroupBy != nil || s.GroupingSets != nil || s.Having != nil || s.HasSetFunctions || s.HasWindows || len(b.sources) != 1 || !b.sources[0].IsTable() {
+		return false
+	}
+	aggregates := b.collectInputs(b.isInput).expressions
+	fixed := optimize.ListFixedKeys(b.sources[0], ir.SplitConjunction(s.Where))
+	if len(aggregates) < 2 || b.query.GetUsage().IsVolatile || slices.ContainsFunc(aggregates, func(expression ir.Expr) bool {
+		aggregate, isAggregate := expression.(*ir.Aggregate)
+		return !isAggregate || aggregate.Function.Native != "min" && aggregate.Function.Native != "max" || aggregate.Filter != nil ||
+			!optimize.IsIndexKey(b.sources[0], aggregate.Arguments[0], fixed)
+	}) {
+		return false
+	}
+	for _, aggregate := range aggregates {
+		r.setSubstitute(aggregate, "(SELECT "+renderExpr(r, aggregate)+" FROM "+b.from+formatClause("WHERE", b.where)+")")
+	}
+	b.from, b.where, b.hasAggregates = "(SELECT 1)", "", false
+	return true
 }
 
 // hasCertainAggregate reports whether SQLite sees an aggregate in target. It may simplify other nodes away.

@@ -7,14 +7,22 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
-// LowerStatement compiles statement.
+// LowerStatement compiles statement, which it also changes.
 func LowerStatement(statement *ir.Statement) (*Plan, error) {
+	return lowerVariant(statement, nil, false)
+}
+
+// lowerVariant takes the values of the guards, or nil for a plan that suits any. prefersOrder is the result of
+// the probe.
+func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrder bool) (*Plan, error) {
 	return catchFailure(func() *Plan {
 		plan := &Plan{Verb: "SELECT", ReturnsRows: true, Columns: statement.GetColumns(), ParameterTypes: statement.ParameterTypes}
+		optimize.Rewrite(statement, plan.newOracle(guardValues))
 		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}
 		if write := statement.Write; write != nil {
 			plan.Verb, plan.ReturnsRows = string(write.Verb), write.Returning != nil
@@ -27,10 +35,13 @@ func LowerStatement(statement *ir.Statement) (*Plan, error) {
 			body.With = nil
 			lowerPulledTables(p, nil, func(w ir.Walker) { w.WalkQuery(&body) })
 			hoistCalls(p, statement.Query)
+			planOrderedScan(p, statement.Query, prefersOrder)
 			r := p.newRenderer()
 			r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
 		}
-		lowerUnreadWrites(p)
+		if lowerUnreadWrites(p); plan.probe != nil || plan.guards != nil {
+			plan.variants = &variantCache{plans: map[variantKey]*Plan{}}
+		}
 		for index, literal := range statement.Literals {
 			if literal.IsPinned || !p.isLiteralBound[index] {
 				plan.PinnedLiterals = append(plan.PinnedLiterals, index)
@@ -87,6 +98,8 @@ type planner struct {
 	// lockedRows holds the results of the locking subqueries.
 	lockedRows   map[*ir.Query]buffer
 	hoistedCalls map[*ir.Call]buffer
+	// unindexedTerms holds conditions for which SQLite must not search an index.
+	unindexedTerms []ir.Expr
 	// changes lists what the steps so far have done to each table.
 	changes map[catalog.OID][]tableChange
 	// columnUse is nil until getColumnUse needs it.

@@ -25,6 +25,11 @@ type Plan struct {
 	HasActions bool
 	// DefersForeignKeys says that several steps change tables, and that their foreign keys must hold only after the last.
 	DefersForeignKeys bool
+
+	// guards and probe select a variant. variants is nil without both.
+	guards   []binding
+	probe    *Step
+	variants *variantCache
 }
 
 // Output says what becomes of the rows of a step.

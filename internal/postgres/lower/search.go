@@ -3,112 +3,27 @@ package lower
 import (
 	"slices"
 
+	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/types"
 )
 
 var trueConstant = &ir.Const{Typed: ir.NewTyped(types.Bool), Value: types.NewBool(true)}
 
-// comparison is a term that compares an expression over some sources with a value that does not depend on them.
-type comparison struct {
-	key, value ir.Expr
-	// valueSources holds the sources that value reads.
-	valueSources []*ir.Source
-	isEquality   bool
-}
-
-// listComparisons returns the terms with which SQLite could search sources.
-func listComparisons(sources []*ir.Source, terms []ir.Expr) (comparisons []comparison) {
-	for _, term := range terms {
-		var sides []ir.Expr
-		isEquality := false
-		if call, isCall := term.(*ir.Call); isCall && call.Function.Native != "" && call.Function.Native != "<>" {
-			sides, isEquality = call.Arguments, call.Function.Native == "="
-		} else if list, isList := term.(*ir.Quantified); isList && !list.IsAll && list.Comparison.Function.Native == "=" {
-			sides = []ir.Expr{list.Comparison.Arguments[0], list.Array}
-		}
-		for index, key := range sides {
-			keyUsage, valueUsage := ir.GetUsage(key), ir.GetUsage(sides[1-index])
-			isOwn := keyUsage.FreeSources != nil && !slices.ContainsFunc(keyUsage.FreeSources, func(source *ir.Source) bool { return !slices.Contains(sources, source) })
-			if isOwn && !keyUsage.IsVolatile && !valueUsage.IsVolatile && !valueUsage.References(sources...) {
-				comparisons = append(comparisons, comparison{key, sides[1-index], valueUsage.FreeSources, isEquality})
-			}
-		}
-	}
-	return comparisons
-}
-
-// listFixedKeys returns the expressions over source that terms restrict to one value.
-func listFixedKeys(source *ir.Source, terms []ir.Expr) (keys []ir.Expr) {
-	for _, c := range listComparisons([]*ir.Source{source}, terms) {
-		if c.isEquality {
-			keys = append(keys, c.key)
-		}
-	}
-	return keys
-}
-
-// containsKey reports whether an element of keys has the stored values and the collation of sought.
-func containsKey(keys []ir.Expr, sought ir.Expr) bool {
-	return slices.ContainsFunc(keys, func(key ir.Expr) bool {
-		return key.GetType().Type.Collation == sought.GetType().Type.Collation && ir.Equal(ir.StripRelabeling(key), ir.StripRelabeling(sought))
-	})
-}
-
-// isIndexKey reports whether an index finds the rows of source by key, given the values of the expressions fixed. It
-// follows a column into the subqueries that SQLite flattens.
-func isIndexKey(source *ir.Source, key ir.Expr, fixed []ir.Expr) bool {
-	if reference := asColumn(key); reference != nil && source.IsTable() && source.Columns[reference.Index].Number == ir.RowIDNumber {
-		return true
-	}
-	for _, index := range source.Indexes {
-		for _, indexKey := range index.Keys {
-			if containsKey([]ir.Expr{key}, indexKey) {
-				return true
-			}
-			if !containsKey(fixed, indexKey) {
-				break
-			}
-		}
-	}
-	return matchesOrigin(key, func(origin *ir.ColumnRef, s *ir.Select) bool {
-		return isIndexKey(origin.Source, origin, listFixedKeys(origin.Source, ir.SplitConjunction(s.Where)))
-	})
-}
-
-// getInlinedQuery returns the query that SQLite reads in the place of source, or nil.
-func getInlinedQuery(source *ir.Source) *ir.Query {
-	if table := source.CommonTable; table != nil && !table.IsRecursive && !table.IsMaterialized && table.ReferenceCount == 1 {
-		return table.Query
-	}
-	return source.Query
-}
-
-// matchesOrigin reports whether key is a column of a subquery that SQLite can flatten, and whether each SELECT of that
-// subquery supplies it from a column that matches.
-func matchesOrigin(key ir.Expr, matches func(*ir.ColumnRef, *ir.Select) bool) bool {
-	reference := asColumn(key)
-	var matchesQuery func(q *ir.Query) bool
-	matchesQuery = func(q *ir.Query) bool {
-		if operation := q.SetOperation; operation != nil {
-			return operation.Operator == ir.Union && operation.IsAll && matchesQuery(operation.Left) && matchesQuery(operation.Right)
-		}
-		s := q.Select
-		if s == nil || s.IsGrouped || s.IsDistinct || s.DistinctOn != nil || s.HasWindows || q.Limit != nil || q.Offset != nil || q.Locks != nil {
-			return false
-		}
-		origin := asColumn(s.Targets[reference.Index])
-		return origin != nil && matches(origin, s)
-	}
-	return reference != nil && getInlinedQuery(reference.Source) != nil && matchesQuery(getInlinedQuery(reference.Source))
-}
-
 // isPlainKey reports whether key is still a column once SQLite has flattened the subqueries, so that it can be indexed.
-func isPlainKey(key ir.Expr) bool {
-	reference := asColumn(key)
-	return reference != nil && (getInlinedQuery(reference.Source) == nil ||
-		matchesOrigin(key, func(origin *ir.ColumnRef, _ *ir.Select) bool {
-			return origin.Source.Functions == nil && isPlainKey(origin)
+func isPlainKey(r *renderer, key ir.Expr) bool {
+	reference := ir.AsColumn(key)
+	// SQLite builds no temporary index on a column of an index that it cannot use for the query.
+	if reference != nil && reference.Source.IsTable() && !optimize.IsIndexKey(reference.Source, key, nil) &&
+		slices.ContainsFunc(r.statement.Database.ListIndexes(reference.Source.Relation.OID), func(index *catalog.Relation) bool {
+			return slices.ContainsFunc(index.Index.Keys, func(indexKey catalog.IndexKey) bool { return indexKey.Column == reference.Index+1 })
+		}) {
+		return false
+	}
+	return reference != nil && (optimize.GetInlinedQuery(reference.Source) == nil ||
+		optimize.MatchesOrigin(key, func(origin *ir.ColumnRef, _ *ir.Select) bool {
+			return origin.Source.Functions == nil && isPlainKey(r, origin)
 		}))
 }
 
@@ -122,22 +37,22 @@ func isCompound(r *renderer, item ir.FromItem) bool {
 	case source.IsTable():
 		return r.changes[source.Relation.OID] != nil
 	}
-	q := getInlinedQuery(source)
+	q := optimize.GetInlinedQuery(source)
 	return q != nil && (q.SetOperation != nil || q.Select != nil && (len(q.Select.From) > 1 || len(q.Select.From) == 1 && isCompound(r, q.Select.From[0])))
 }
 
 // hasIndexedJoinKey reports whether an index finds the rows of one of sources that match a row of other sources.
 func hasIndexedJoinKey(sources []*ir.Source, terms []ir.Expr) bool {
 	return slices.ContainsFunc(sources, func(source *ir.Source) bool {
-		return slices.ContainsFunc(listComparisons([]*ir.Source{source}, terms), func(c comparison) bool {
-			return c.isEquality && c.valueSources != nil && !slices.Contains(sources, c.valueSources[0]) && isIndexKey(source, c.key, listFixedKeys(source, terms))
+		return slices.ContainsFunc(optimize.ListComparisons([]*ir.Source{source}, terms), func(c optimize.Comparison) bool {
+			return c.IsEquality && c.ValueSources != nil && !slices.Contains(sources, c.ValueSources[0]) && optimize.IsIndexKey(source, c.Key, optimize.ListFixedKeys(source, terms))
 		})
 	})
 }
 
 // isCorrelated reports whether the value of c comes only from outer queries, or from the current row of a recursion.
-func (c comparison) isCorrelated(r *renderer, from *fromClause) bool {
-	return c.valueSources != nil && !slices.ContainsFunc(c.valueSources, func(source *ir.Source) bool {
+func isCorrelated(r *renderer, from *fromClause, c optimize.Comparison) bool {
+	return c.ValueSources != nil && !slices.ContainsFunc(c.ValueSources, func(source *ir.Source) bool {
 		return slices.Contains(from.sources, source) && !isSelfReference(r, source)
 	})
 }
@@ -158,8 +73,8 @@ func findCorrelatedIndex(r *renderer, from *fromClause) bool {
 		terms = listAllTerms(item, terms)
 	}
 	return slices.ContainsFunc(from.sources, func(source *ir.Source) bool {
-		return slices.ContainsFunc(listComparisons([]*ir.Source{source}, terms), func(c comparison) bool {
-			return c.isCorrelated(r, from) && isIndexKey(source, c.key, listFixedKeys(source, terms))
+		return slices.ContainsFunc(optimize.ListComparisons([]*ir.Source{source}, terms), func(c optimize.Comparison) bool {
+			return isCorrelated(r, from, c) && optimize.IsIndexKey(source, c.Key, optimize.ListFixedKeys(source, terms))
 		})
 	})
 }
@@ -177,22 +92,24 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 		return nil
 	}
 	sources := []*ir.Source{source}
-	joins := slices.DeleteFunc(listComparisons(sources, terms), func(c comparison) bool { return c.valueSources == nil })
+	joins := slices.DeleteFunc(optimize.ListComparisons(sources, terms), func(c optimize.Comparison) bool { return c.ValueSources == nil })
 	isHelpful := isVirtual && len(from.sources) > 1
 	if len(joins) > 0 {
-		fixed := listFixedKeys(source, terms)
-		isCorrelated := !from.hasCorrelatedIndex && slices.ContainsFunc(joins, func(c comparison) bool { return c.isEquality && c.isCorrelated(r, from) })
-		if slices.ContainsFunc(joins, func(c comparison) bool {
-			return isIndexKey(source, c.key, fixed) && (!isCorrelated || c.isCorrelated(r, from))
+		fixed := optimize.ListFixedKeys(source, terms)
+		needsCorrelatedIndex := !from.hasCorrelatedIndex && slices.ContainsFunc(joins, func(c optimize.Comparison) bool { return c.IsEquality && isCorrelated(r, from, c) })
+		if slices.ContainsFunc(joins, func(c optimize.Comparison) bool {
+			return optimize.IsIndexKey(source, c.Key, fixed) && (!needsCorrelatedIndex || isCorrelated(r, from, c))
 		}) {
 			return nil
 		}
-		joins = slices.DeleteFunc(joins, func(c comparison) bool { return !c.isEquality })
-		isSearchable := slices.ContainsFunc(joins, func(c comparison) bool {
-			canBeOuterLoop := !slices.Contains(from.nullable, source) && len(c.valueSources) == 1 && slices.Contains(from.sources, c.valueSources[0])
-			return isPlainKey(c.key) || canBeOuterLoop && (isPlainKey(c.value) || isIndexKey(c.valueSources[0], c.value, nil))
+		joins = slices.DeleteFunc(joins, func(c optimize.Comparison) bool { return !c.IsEquality })
+		isSearchable := slices.ContainsFunc(joins, func(c optimize.Comparison) bool {
+			canBeOuterLoop := !slices.Contains(from.nullable, source) && len(c.ValueSources) == 1 && slices.Contains(from.sources, c.ValueSources[0])
+			return isPlainKey(r, c.Key) || canBeOuterLoop && (isPlainKey(r, c.Value) || optimize.IsIndexKey(c.ValueSources[0], c.Value, nil))
 		})
-		isHelpful = isHelpful || len(joins) > 0 && (isCorrelated || isVirtual || !isSearchable)
+		// SQLite might index only the plain ones.
+		hasMixedKeys := slices.ContainsFunc(joins, func(c optimize.Comparison) bool { return isPlainKey(r, c.Key) }) && listComputedKeys(sources, terms) != nil
+		isHelpful = isHelpful || len(joins) > 0 && (needsCorrelatedIndex || isVirtual || !isSearchable || hasMixedKeys)
 	}
 	if !isHelpful || ir.GetUsage(source.Functions...).FreeSources != nil || source.Query != nil && source.Query.GetUsage().FreeSources != nil {
 		return nil
@@ -208,9 +125,9 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 
 // listComputedKeys returns the keys of the equality joins of sources that are not plain columns.
 func listComputedKeys(sources []*ir.Source, terms []ir.Expr) (keys []ir.Expr) {
-	for _, c := range listComparisons(sources, terms) {
-		if c.isEquality && c.valueSources != nil && asColumn(c.key) == nil {
-			keys = append(keys, c.key)
+	for _, c := range optimize.ListComparisons(sources, terms) {
+		if c.IsEquality && c.ValueSources != nil && ir.AsColumn(c.Key) == nil {
+			keys = append(keys, c.Key)
 		}
 	}
 	return keys

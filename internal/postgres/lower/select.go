@@ -50,8 +50,8 @@ func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
 	if q.WithTies || ir.GetUsage(q.Limit, q.Offset).FreeSources != nil {
 		b.applyLimitByRank(orderBy, isDistinct)
 		isDistinct = false
-	} else if isVolatile && orderBy != nil && !isDistinct && q.Locks == nil {
-		// A volatile target that is no key is computed for the rows that the limit keeps, in their order.
+	} else if (isVolatile || hasCostlyTargets(q)) && orderBy != nil && !isDistinct && q.Locks == nil {
+		// A volatile or costly target that is no key is computed for the rows that the limit keeps, in their order.
 		b.pending = s.Targets
 		inner := b.collectInputs(func(expression ir.Expr) bool { return b.isInput(expression) || isSortKey(orderBy, expression) })
 		b.orderAndLimit = formatClause("ORDER BY", inner.renderSortKeys(orderBy)) + renderLimit(r, q, true)
@@ -68,13 +68,22 @@ func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
 	return b.formatSelect(isDistinct, formatTargets(targets), &projection{renderer: r, expressions: s.Targets}) + renderLocks(r, q.Locks)
 }
 
+// hasCostlyTargets reports whether q has a limit, and a target with a correlated subquery or a user's function.
+func hasCostlyTargets(q *ir.Query) bool {
+	return q.Limit != nil && slices.ContainsFunc(q.Select.Targets, func(target ir.Expr) bool {
+		return !isSortKey(q.OrderBy, target) && ir.Contains(target, func(operand ir.Expr) bool {
+			return isRoutineCall(operand) || ir.IsSubquery(operand) && ir.GetUsage(operand).FreeSources != nil
+		})
+	})
+}
+
 func isSortKey(keys []ir.SortKey, expression ir.Expr) bool {
 	return slices.ContainsFunc(keys, func(key ir.SortKey) bool { return key.Expr == expression })
 }
 
 // hasAffinity reports whether expression is a column that has the affinity of a stored one.
 func hasAffinity(r *renderer, expression ir.Expr) bool {
-	reference := asColumn(expression)
+	reference := ir.AsColumn(expression)
 	return reference != nil && r.substitutes[reference] == "" && r.placements[reference.Source].hasAffinity
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
 )
@@ -89,7 +90,7 @@ func renderMembershipTest(r *renderer, node *ir.Subquery, pairs []*ir.Call, keyw
 
 // mayBeNull is false only for a NOT NULL column that no outer join or grouping set makes null.
 func mayBeNull(r *renderer, expression ir.Expr) bool {
-	reference := asColumn(expression)
+	reference := ir.AsColumn(expression)
 	if reference == nil || r.substitutes[expression] != "" || r.substitutes[reference] != "" || !reference.Source.IsTable() {
 		return true
 	}
@@ -117,10 +118,10 @@ func hasAtMostOneRow(q *ir.Query) bool {
 	if !isSource || len(s.From) > 1 {
 		return false
 	}
-	fixed := listFixedKeys(source, ir.SplitConjunction(s.Where))
+	fixed := optimize.ListFixedKeys(source, ir.SplitConjunction(s.Where))
 	return slices.ContainsFunc(source.Indexes, func(index ir.IndexDefinition) bool {
 		constraint := source.Relation.FindIndexConstraint(index.Relation.OID)
 		return index.Relation.Index.IsUnique && index.Predicate == nil && (constraint == nil || !constraint.IsDeferrable) &&
-			!slices.ContainsFunc(index.Keys, func(key ir.Expr) bool { return !containsKey(fixed, key) })
+			!slices.ContainsFunc(index.Keys, func(key ir.Expr) bool { return !optimize.ContainsKey(fixed, key) })
 	})
 }

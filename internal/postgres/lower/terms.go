@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
@@ -33,7 +34,7 @@ func splitCondition(condition ir.Expr) (terms []ir.Expr) {
 func listCommonJoinTerms(alternatives []ir.Expr) []ir.Expr {
 	return slices.DeleteFunc(ir.SplitConjunction(alternatives[0]), func(term ir.Expr) bool {
 		call, isCall := term.(*ir.Call)
-		if !isCall || call.Function.Native != "=" || asColumn(call.Arguments[0]) == nil || asColumn(call.Arguments[1]) == nil {
+		if !isCall || call.Function.Native != "=" || ir.AsColumn(call.Arguments[0]) == nil || ir.AsColumn(call.Arguments[1]) == nil {
 			return true
 		}
 		return slices.ContainsFunc(alternatives[1:], func(alternative ir.Expr) bool {
@@ -76,11 +77,11 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 	if narrowRank > wideRank {
 		narrow, wide, name = wide, narrow, commutedOperators[name]
 	}
-	if column := asColumn(narrow); column != nil && column.Type == types.Date && (name == "=" || isIndexKeyAnywhere(column)) {
+	if column := ir.AsColumn(narrow); column != nil && column.Type == types.Date && (name == "=" || isIndexKeyAnywhere(column)) {
 		return append(terms, newComparison(dateBoundOperators[name], narrow, castTime(wide, types.Date)))
 	}
 	// The comparison itself accepts a date beyond the range of timestamps, so a stored date is cast only for a join.
-	if name == "=" || asColumn(wide) != nil && asColumn(narrow) == nil {
+	if name == "=" || ir.AsColumn(wide) != nil && ir.AsColumn(narrow) == nil {
 		return []ir.Expr{newComparison(name, castTime(narrow, wide.GetType().Type), wide)}
 	}
 	return terms
@@ -88,8 +89,8 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 
 // isIndexKeyAnywhere reports whether column is a key of an index, in any position.
 func isIndexKeyAnywhere(column *ir.ColumnRef) bool {
-	return isIndexKey(column.Source, column, nil) ||
-		slices.ContainsFunc(column.Source.Indexes, func(index ir.IndexDefinition) bool { return containsKey(index.Keys, column) })
+	return optimize.IsIndexKey(column.Source, column, nil) ||
+		slices.ContainsFunc(column.Source.Indexes, func(index ir.IndexDefinition) bool { return optimize.ContainsKey(index.Keys, column) })
 }
 
 // prefixBound is the lower or upper bound of the texts that match a LIKE pattern, which is bindable.
@@ -102,7 +103,7 @@ type prefixBound struct {
 // listPrefixBounds returns the range of an indexed column that can match the pattern of a LIKE.
 func listPrefixBounds(like *ir.Call) []ir.Expr {
 	key, pattern := like.Arguments[0], like.Arguments[1]
-	column := asColumn(key)
+	column := ir.AsColumn(key)
 	if column == nil || key.GetType().Type != types.Text || !isBindable(pattern) || !isIndexKeyAnywhere(column) {
 		return nil
 	}

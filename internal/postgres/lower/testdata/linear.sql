@@ -76,3 +76,8 @@ SELECT count(v.k) FROM a LEFT JOIN joined v ON v.id = a.id;
 SELECT count(v.k) FROM a LEFT JOIN joined v ON v.k = a.k;
 SELECT count(*) FROM a WHERE EXISTS (SELECT FROM joined v WHERE v.k = a.k);
 SELECT count(l.n) FROM a LEFT JOIN LATERAL (SELECT a.id + id AS n, a_id FROM b) l ON l.a_id = a.id;
+SELECT count(*) FROM a WHERE k IN (SELECT b.k FROM b WHERE b.t <> a.t);
+SELECT count(*) FROM a x JOIN a y ON x.j / 100 = y.j / 100 AND x.k = y.k + 2;
+SELECT count(*) FROM a LEFT JOIN keyed ON keyed.rank = a.k;
+SELECT id, (SELECT count(*) FROM b WHERE b.k > a.k) FROM a ORDER BY k DESC LIMIT 3;
+MERGE INTO b USING a ON a.k = b.k WHEN MATCHED THEN UPDATE SET n = a.n WHEN NOT MATCHED BY SOURCE THEN DELETE;

@@ -18,3 +18,7 @@ INSERT INTO phased SELECT g, CASE WHEN g % 500 = 0 THEN 'new' ELSE 'paid' END::p
 CREATE INDEX ON phased (rank) WHERE phase = ANY ('{new,sent}');
 CREATE INDEX ON phased (rank) WHERE kind IN ('x', 'y');
 CREATE INDEX ON phased (greatest(phase, 'sent'), rank);
+CREATE TABLE jobs (id integer PRIMARY KEY, state text, priority integer, queued integer);
+INSERT INTO jobs SELECT g, CASE WHEN g < 5 THEN 'failed' ELSE 'done' END, g % 7, -g FROM generate_series(1, 2000) g;
+CREATE INDEX ON jobs (state, priority);
+CREATE INDEX ON jobs (queued);
