@@ -59,7 +59,7 @@ func (t *trial) checkArchive(ctx context.Context) error {
 // computeDatabaseDigest hashes all rows. It reads them in a write, whose log index identifies the state.
 func (t *trial) computeDatabaseDigest(ctx context.Context) (digest string, index uint64, err error) {
 	err = t.retryAdministration(ctx, func(ctx context.Context, nodeClient *client.Client) error {
-		tables, err := nodeClient.Query(ctx, "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE 'sqlite%' ORDER BY name")
+		tables, err := nodeClient.Query(ctx, "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE 'sqlite%' AND name NOT LIKE 'quorate_pg_%' ORDER BY name")
 		if err != nil {
 			return err
 		}
@@ -68,8 +68,18 @@ func (t *trial) computeDatabaseDigest(ctx context.Context) (digest string, index
 			statements = append(statements, client.Statement{SQL: fmt.Sprintf("SELECT * FROM %s ORDER BY 1", row[0])})
 		}
 		response, err := nodeClient.Run(ctx, client.Request{Statements: statements, Mode: client.ModeWrite})
+		if err != nil {
+			return err
+		}
+		statements = nil
+		for _, workload := range listWorkloads {
+			if workload.connection.database == postgresDatabase {
+				statements = append(statements, client.Statement{SQL: "SELECT * FROM " + workload.table + " ORDER BY 1"})
+			}
+		}
+		postgresResponse, err := nodeClient.Run(ctx, client.Request{Database: postgresDatabase, Statements: statements})
 		hash := sha256.New()
-		for _, result := range response.Results {
+		for _, result := range append(response.Results, postgresResponse.Results...) {
 			fmt.Fprintln(hash, result.Rows)
 		}
 		digest, index = fmt.Sprintf("%x", hash.Sum(nil)), response.Index
