@@ -112,7 +112,9 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 		return nil
 	}
 	c.Close()
-	c.Session, err = session.Open(c.Config)
+	if c.Session, err = session.Open(c.Config); err == nil && c.ReloadsSchema {
+		c.Session.RecordSchema(c.State.SchemaVersion())
+	}
 	return err
 }
 
@@ -124,7 +126,14 @@ func (c *Connection) reloadSchema() error {
 	if c.Config.Mode == session.ModeRead {
 		c.Session.DiscardAllPages()
 	}
-	return c.Session.ReloadSchema()
+	if c.Session.TryToUpdateSchema(c.State.SchemaVersion()) {
+		return nil
+	}
+	err := c.Session.ReloadSchema()
+	if err == nil {
+		c.Session.RecordSchema(c.State.SchemaVersion())
+	}
+	return err
 }
 
 // invalidatePages removes from the session's cache at least the pages that changed after oldSequence.

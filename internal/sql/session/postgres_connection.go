@@ -90,6 +90,8 @@ func (c *postgresConnection) RunStep(sql string, parameters []query.Value, resul
 	r.binder, r.results, r.outcome = binder{source: &c.step, hasNumbers: true}, results, query.Outcome{}
 	if err = r.runStatement(statement, sql); err == nil && r.deliveryError != nil {
 		err = engine.DeliveryError{Cause: r.deliveryError}
+	} else if err != nil {
+		s.addViolationCauses(err)
 	}
 	return r.outcome.RowsAffected, err
 }

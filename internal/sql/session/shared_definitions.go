@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"sync"
 
 	"quorate/internal/query"
@@ -10,47 +11,52 @@ import (
 // DefinitionCache holds the definitions of the latest schema versions of one database, so that one scan of the
 // schema serves all sessions. The zero value is empty. It is safe for concurrent use.
 type DefinitionCache struct {
+	indexes   versionCache[translate.DefinitionIndex]
+	snapshots versionCache[schemaSnapshot]
+}
+
+// versionCache holds one value for each of the latest schema versions. Transactions may still use those before the latest.
+type versionCache[Value any] struct {
 	mutex sync.Mutex
-	// entries holds the newest first. Transactions may still use the schemas before the latest.
-	entries [4]definitionEntry
+	// Both arrays hold the newest first.
+	schemaVersions [4]uint64
+	values         [4]*Value
 }
 
-type definitionEntry struct {
-	schemaVersion uint64
-	index         *translate.DefinitionIndex
-}
-
-func (c *DefinitionCache) findIndex(schemaVersion uint64) *translate.DefinitionIndex {
+func (c *versionCache[Value]) find(schemaVersion uint64) *Value {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, entry := range c.entries {
-		if entry.schemaVersion == schemaVersion {
-			return entry.index
-		}
+	if index := slices.Index(c.schemaVersions[:], schemaVersion); index >= 0 {
+		return c.values[index]
 	}
 	return nil
 }
 
-func (c *DefinitionCache) addEntry(added definitionEntry) {
+func (c *versionCache[Value]) add(schemaVersion uint64, value *Value) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries[0].schemaVersion != added.schemaVersion {
-		copy(c.entries[1:], c.entries[:])
-		c.entries[0] = added
+	if c.schemaVersions[0] != schemaVersion {
+		copy(c.schemaVersions[1:], c.schemaVersions[:])
+		copy(c.values[1:], c.values[:])
+		c.schemaVersions[0], c.values[0] = schemaVersion, value
 	}
 }
 
-// sharedDefinitions is a session's use of a DefinitionCache. index is nil until its first use.
+// sharedDefinitions is a session's use of a DefinitionCache.
 type sharedDefinitions struct {
-	cache *DefinitionCache
-	definitionEntry
+	cache         *DefinitionCache
+	schemaVersion uint64
+	// index is nil until its first use.
+	index *translate.DefinitionIndex
+	// snapshot, if set, describes the schema at the last call of RecordSchema or TryToUpdateSchema.
+	snapshot *schemaSnapshot
 }
 
 // SetSchemaVersion identifies the schema that the session's pages hold, until the session changes or reloads it.
 // With the value 0 the session shares no definitions.
 func (s *Session) SetSchemaVersion(schemaVersion uint64) {
 	if s.definitions.schemaVersion != schemaVersion {
-		s.definitions.definitionEntry = definitionEntry{schemaVersion: schemaVersion}
+		s.definitions.schemaVersion, s.definitions.index = schemaVersion, nil
 	}
 }
 
@@ -61,7 +67,7 @@ func (s *Session) getDefinitionIndex() (*translate.DefinitionIndex, error) {
 		return nil, nil
 	}
 	if shared.index == nil {
-		shared.index = shared.cache.findIndex(shared.schemaVersion)
+		shared.index = shared.cache.indexes.find(shared.schemaVersion)
 	}
 	if shared.index == nil { // No mutex is held, because the writer must not wait for a reader's disk.
 		index, err := s.catalog.Schema.LoadIndex()
@@ -69,7 +75,7 @@ func (s *Session) getDefinitionIndex() (*translate.DefinitionIndex, error) {
 			return nil, err
 		}
 		shared.index = index
-		shared.cache.addEntry(shared.definitionEntry)
+		shared.cache.indexes.add(shared.schemaVersion, index)
 	}
 	return shared.index, nil
 }

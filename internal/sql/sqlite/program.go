@@ -77,6 +77,9 @@ var opcodeNamesByClass = map[instructionClass]string{
 // instructionClasses is indexed by opcode. The first Conn that needs it fills it.
 var instructionClasses atomic.Pointer[[256]instructionClass]
 
+// opcodesByName is set before instructionClasses.
+var opcodesByName atomic.Pointer[map[string]byte]
+
 // loadInstructionClasses makes EXPLAIN name each opcode, because their numbers change with the release of SQLite.
 func (c *Conn) loadInstructionClasses() error {
 	const lastOpcodeName = "Abortable"
@@ -109,6 +112,7 @@ func (c *Conn) loadInstructionClasses() error {
 			classes[opcode] = class
 		}
 	}
+	opcodesByName.Store(&opcodes)
 	instructionClasses.Store(classes)
 	return nil
 }

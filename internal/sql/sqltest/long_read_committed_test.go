@@ -164,6 +164,41 @@ func TestTransactionWithManyRowsLocksTheirTable(t *testing.T) {
 	requireEqual(t, slices.Equal(waits, []bool{true, true, false}), true)
 }
 
+func TestViolationWaitsForTheRemovalOfItsCause(t *testing.T) {
+	t.Parallel()
+	success := formatOutcome("", 1, nil)
+	for _, test := range []struct {
+		holderSQL, sql string
+		waits          bool
+		expected       string
+	}{
+		{"DELETE FROM parent WHERE id = 2", "INSERT INTO parent VALUES (2)", true, success},
+		{"UPDATE parent SET name = 'c' WHERE id = 2", "INSERT INTO parent VALUES (3, 'B')", true, success},
+		{"DELETE FROM parent WHERE id = 2", "UPDATE parent SET name = 'b' WHERE id = 1", true, success},
+		{"DELETE FROM parent WHERE id = 2", "INSERT INTO parent VALUES (1)", false, "error 23505"},
+		{"SELECT 1 FROM parent FOR UPDATE", "INSERT INTO parent VALUES (2)", false, "error 23505"},
+		{"DELETE FROM child", "DELETE FROM parent WHERE id = 1", true, success},
+		{"UPDATE child SET parent = 2", "DELETE FROM parent WHERE id = 1", true, success},
+		{"DELETE FROM child WHERE id = 1", "DELETE FROM parent WHERE id = 1", true, "error 23503"},
+		{"DELETE FROM child", "UPDATE parent SET id = id WHERE id IN (SELECT id FROM parent WHERE id = 1)", false, success},
+	} {
+		for _, isRequest := range []bool{false, true} {
+			run, holder := newShop(t, "CREATE TABLE parent (id integer PRIMARY KEY, name text)", "CREATE UNIQUE INDEX ON parent (lower(name))",
+				"CREATE TABLE child (id integer, parent integer REFERENCES parent)", "INSERT INTO parent VALUES (1, 'a'), (2, 'b')", "INSERT INTO child VALUES (1, 1), (2, 1)")
+			waiter := new(run.node.beginReadCommitted())
+			if run.mustRun(holder, test.holderSQL); isRequest {
+				waiter = nil
+			}
+			isWaiting, getResult := run.node.startCall(func() string { return run.runStatement(waiter, test.sql) })
+			holder.mustCommit()
+			if result := getResult(); isWaiting != test.waits || result != test.expected {
+				t.Errorf("%+v (a request: %t): waited = %t with result %q", test, isRequest, isWaiting, result)
+			}
+			run.node.Close()
+		}
+	}
+}
+
 func TestFunctionInAWriteSeesLaterCommits(t *testing.T) {
 	t.Parallel()
 	for _, sql := range []string{"INSERT INTO total VALUES (2, get_rate())", "UPDATE total SET amount = amount + get_rate() WHERE id = 1", "UPDATE total SET amount = get_rate() WHERE id = 1"} {

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"sync"
 	"unsafe"
 
 	"quorate/internal/platform/codec"
@@ -17,6 +18,32 @@ const (
 	loggedParameterBytes = int(unsafe.Sizeof(query.Value{}))
 	loggedLockBytes      = int(unsafe.Sizeof(rowlock.Request{}))
 )
+
+// logSlices holds the arrays of a log between transactions. Growing them would take 2% of a transaction of 30 statements.
+type logSlices struct {
+	statements   []query.Statement
+	observations []writer.Observation
+}
+
+var logSlicesPool = sync.Pool{New: func() any { return new(logSlices) }}
+
+func (t *Transaction) startLog() {
+	t.logSlices = logSlicesPool.Get().(*logSlices)
+	t.log.Request.Statements, t.log.Observations = t.logSlices.statements, t.logSlices.observations
+}
+
+// recycleLogLocked is discardLogLocked at the end of a call, for a log that nothing else uses.
+func (t *Transaction) recycleLogLocked() {
+	const maxPooledCount = 128
+	if statements, observations := t.log.Request.Statements, t.log.Observations; t.logSlices != nil && cap(statements) <= maxPooledCount {
+		clear(statements)
+		clear(observations)
+		*t.logSlices = logSlices{statements[:0], observations[:0]}
+		logSlicesPool.Put(t.logSlices)
+	}
+	t.logSlices = nil
+	t.discardLogLocked()
+}
 
 // getSpool creates no file yet.
 func (t *Transaction) getSpool() *spool {

@@ -15,8 +15,6 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-const typicalStatementCount = 4
-
 var (
 	errTransactionEnded          = query.NewError(query.ClassInvalid, "the transaction has ended")
 	errStatementEndedTransaction = query.NewError(query.ClassInvalid, "the transaction was rolled back when a statement failed")
@@ -44,7 +42,8 @@ type Transaction struct {
 	kept            *keptRowids
 	isEndedByOrigin bool
 
-	log writer.Command
+	log       writer.Command
+	logSlices *logSlices
 	// base is the version of log.Base. inputArena holds the pages of the latest inputs, and inputBytes, which is
 	// reserved like logBytes, estimates the large ones.
 	base       inputBase
@@ -74,8 +73,7 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t.log.Environment = session.NewEnvironment(time.Now().Add(-options.Age))
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.log.ReportsLastInsertID = options.ReportsLastInsertID
-	t.log.Request.Statements = make([]query.Statement, 0, typicalStatementCount)
-	t.log.Observations = make([]writer.Observation, 0, typicalStatementCount)
+	t.startLog()
 	if options.IsResumable {
 		if t.claims.epoch = m.epoch.Load(); t.claims.epoch.hasEnded() {
 			return nil, writer.ErrStopped
@@ -274,8 +272,8 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	defer t.mutex.Unlock()
 	t.base.release()
 	t.releaseClaimsLocked(err)
-	if err == nil && t.spool != nil { // After a failure a job may still use the log, or another leader resume it.
-		t.discardLogLocked()
+	if err == nil { // After a failure a job may still use the log, or another leader resume it.
+		t.recycleLogLocked()
 	}
 	return err
 }

@@ -43,7 +43,7 @@ func (e *executor) prepareSession(command *Command) error {
 	policy := &e.policy
 	// Loading the schema after every change would make a series of changes take quadratic time.
 	isOutdated := policy.hasChangedSchema && (policy.ungroupedRunCount == 0 || command.isTransaction())
-	if isOutdated || e.isSessionOversized() {
+	if e.isSessionOversized() || isOutdated && e.session != nil && (!e.session.TryToUpdateSchema(0) || e.examineSchema() != nil) {
 		e.closeSession()
 	}
 	if e.session == nil {
@@ -78,6 +78,12 @@ func (e *executor) openSession() (err error) {
 	e.session.ObserveExplicitRowids(e.recordExplicitRowids)
 	e.session.Changes.Subscribe(&e.observer)
 	e.session.SetActionObserver(e.observer.observeAction)
+	e.session.RecordSchema(0)
+	return e.examineSchema()
+}
+
+// examineSchema follows each load of the schema.
+func (e *executor) examineSchema() error {
 	objectCount, err := e.session.QueryInteger(countUngroupableObjectsSQL)
 	if err != nil {
 		return err

@@ -1,4 +1,0 @@
-package pgwire
-
-// executeLockCall goes together with command.KindAdvisoryLock.
-func (c *connection) executeLockCall(run *execution) error { return c.executeSQL(run) }
