@@ -6,12 +6,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,8 +22,6 @@ import (
 	"quorate/internal/security/audit"
 	"quorate/internal/service"
 )
-
-const acceptRetryDelay = 50 * time.Millisecond
 
 // Options configures a Server. The zero value is valid.
 type Options struct {
@@ -93,20 +89,13 @@ func NewServer(node service.Node, options Options) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
 	go s.connections.sweepUntilDone(s.acceptContext)
-	for {
-		switch socket, err := scheduler.Accept(listener, &descriptor.ClientConnectionCount); {
-		case errors.Is(err, net.ErrClosed):
-			return nil
-		case err != nil:
-			cmp.Or(s.options.Logger, slog.Default()).Warn("accept HTTP connection", "error", err)
-			time.Sleep(acceptRetryDelay)
-		default:
-			s.startConnection(socket)
-		}
-	}
+	_ = scheduler.AcceptConnections(listener, &descriptor.ClientConnectionCount, s.startConnection, func(err error) {
+		cmp.Or(s.options.Logger, slog.Default()).Warn("accept HTTP connection", "error", err)
+	})
+	return nil
 }
 
-// startConnection runs on the accepting goroutine, so that sockets cannot accumulate before the limit applies.
+// startConnection runs on an accepting goroutine, so that sockets cannot accumulate before the limit applies.
 func (s *Server) startConnection(socket *scheduler.Conn) {
 	c := s.connections.add(socket)
 	if c == nil {
