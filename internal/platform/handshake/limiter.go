@@ -40,6 +40,13 @@ func (l *Limiter) StartHandshake(connectionCount int) *Permit {
 	return &Permit{limiter: l, number: l.lastNumber, granted: make(chan struct{}, 1)}
 }
 
+// RetryHandshake is StartHandshake for the next attempt of a finished handshake, whose position in the order it keeps.
+func (l *Limiter) RetryHandshake(finished *Permit, connectionCount int) *Permit {
+	permit := l.StartHandshake(connectionCount)
+	permit.number = finished.number
+	return permit
+}
+
 func (l *Limiter) grantPermitsLocked() {
 	for limit := max(l.MinCount, l.MaxCount*l.startedCount/l.connectionCount, 1); l.runCount < limit && len(l.waiting) > 0; l.runCount++ {
 		next := l.waiting[0]

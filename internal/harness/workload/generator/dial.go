@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/handshake"
 )
 
 const (
@@ -28,6 +30,8 @@ type dial struct {
 	// isRepair is set if the slot has lost its connection.
 	isRepair bool
 	cancel   context.CancelFunc
+	// permit is first that of the attempt at the previous address, if any.
+	permit *handshake.Permit
 
 	connection *connection
 	lag        time.Duration // The time for which it waited for a processor.
@@ -87,18 +91,18 @@ func (w *worker) getLastResponseTime(address string) *time.Duration {
 // startDial opens a connection in the background. The slot's current one serves in the meantime.
 func (w *worker) startDial(slot *slot, isRepair bool) {
 	if slot.dial == nil {
-		w.dialFirstAddress(slot, slot.pool.router.current.Load().listAddresses(slot.number, slot.connection == nil), isRepair)
+		w.dialFirstAddress(slot, slot.pool.router.current.Load().listAddresses(slot.number, slot.connection == nil), isRepair, nil)
 	} else if isRepair && !slot.dial.isRepair {
 		slot.dial.cancel() // finishDial starts the repair.
 	}
 }
 
-func (w *worker) dialFirstAddress(slot *slot, addresses []string, isRepair bool) {
+func (w *worker) dialFirstAddress(slot *slot, addresses []string, isRepair bool, previous *handshake.Permit) {
 	if len(addresses) == 0 {
 		return
 	}
 	ctx, cancel := context.WithCancel(w.run.ctx)
-	d := &dial{slot: slot, addresses: addresses, isRepair: isRepair, cancel: cancel}
+	d := &dial{slot: slot, addresses: addresses, isRepair: isRepair, cancel: cancel, permit: previous}
 	slot.dial = d
 	w.dialCount++
 	connect := func() {
@@ -112,7 +116,12 @@ func (w *worker) dialFirstAddress(slot *slot, addresses []string, isRepair bool)
 }
 
 func (r *Run) runDial(ctx context.Context, d *dial) (err error) {
-	permit := &handshakePermit{permit: r.handshakes.StartHandshake(r.options.ConnectionCount)}
+	if d.permit == nil {
+		d.permit = r.handshakes.StartHandshake(r.options.ConnectionCount)
+	} else { // A separate client would not wait until every other one has been refused by the first address.
+		d.permit = r.handshakes.RetryHandshake(d.permit, r.options.ConnectionCount)
+	}
+	permit := &handshakePermit{permit: d.permit}
 	defer permit.permit.Finish()
 	timeout := cmp.Or(r.options.DriverTimeout, dialTimeout)
 	if !d.isRepair {
@@ -162,7 +171,7 @@ func (w *worker) retryDial(d *dial) error {
 	if isRunning := !w.run.origin.IsZero(); isRunning && !d.isRepair && slot.connection == nil {
 		w.startDial(slot, true)
 	} else {
-		w.dialFirstAddress(slot, d.addresses[1:], d.isRepair)
+		w.dialFirstAddress(slot, d.addresses[1:], d.isRepair, d.permit)
 	}
 	if slot.dial != nil {
 		return nil

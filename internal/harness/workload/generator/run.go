@@ -119,6 +119,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		run.closeWorkers()
 		return nil, err
 	}
+	prepareReconnections(options.ConnectionCount)
 	run.previousGCPercent = postponeCollections()
 	run.origin = time.Now().Add(options.Warmup)
 	for _, worker := range run.workers {
