@@ -212,3 +212,23 @@ func TestFunctionInAWriteSeesLaterCommits(t *testing.T) {
 		run.requireValue(nil, "SELECT sum(amount) FROM total", 2)
 	}
 }
+
+func TestUpgradeOvertakesAWaiterForTheSameRow(t *testing.T) {
+	t.Parallel()
+	for id := range 8 { // The locks of a row and of its key are taken in the order of their hashes.
+		run, first := newShop(t, "CREATE TABLE job (id integer PRIMARY KEY)", fmt.Sprintf("INSERT INTO job VALUES (%d)", id))
+		waiter, upgrader := new(run.node.beginReadCommitted()), new(run.node.beginReadCommitted())
+		lockRow := func(transaction *testTransaction) func() string {
+			_, getResult := run.node.startCall(func() string { return run.runStatement(transaction, "SELECT 1 FROM job FOR UPDATE") })
+			return getResult
+		}
+		run.mustRun(first, "SELECT 1 FROM job FOR SHARE")
+		getWaiterResult := lockRow(waiter)
+		run.mustRun(upgrader, "SELECT 1 FROM job FOR SHARE")
+		getUpgraderResult := lockRow(upgrader)
+		first.Rollback()
+		requireEqual(t, getUpgraderResult(), formatOutcome("1", 1, nil))
+		upgrader.Rollback()
+		requireEqual(t, getWaiterResult(), formatOutcome("1", 1, nil))
+	}
+}
