@@ -49,6 +49,7 @@ var protocols = []protocol{
 	{"LibSQL", "quorate", sqliteRules, connectStream},
 	{"GoClient", "quorate", sqliteRules, connectGoClient},
 	{"Shell", "quorate", queuedRules, connectShell},
+	{"PostgresShell", postgresDatabase, queuedRules, connectShell},
 	{"PostgresSimpleQuery", postgresDatabase, postgresRules, connectPostgres(pgx.QueryExecModeSimpleProtocol)},
 	{"PostgresPreparedStatement", postgresDatabase, postgresRules, connectPostgres(pgx.QueryExecModeCacheStatement)},
 }

@@ -18,6 +18,8 @@ type queuedTransaction struct {
 	byteCount  int
 	// isIncomplete is set once an error has kept statements of the input from being queued.
 	isIncomplete bool
+	// savepoints has the number of statements before each one. Only a PostgreSQL database uses it.
+	savepoints clientsession.SavepointStack[int]
 }
 
 // recordSkippedInput keeps COMMIT from sending a part of its statements. t may be nil.
@@ -38,22 +40,28 @@ func (t *queuedTransaction) checkSize(maxBytes int) error {
 func (s *Shell) runStatement(ctx context.Context, statement inputItem) error {
 	summary := syntax.SQLite.Summarize(statement.text)
 	statement.summary = &summary
-	verb, isWellFormed := summary.Keyword, !summary.Operands.IsMalformed && !summary.Operands.IsReadOnly
-	switch isBoundary := isWellFormed && (summary.Verb == query.VerbBegin || summary.EndsTransaction); {
-	case isBoundary && verb.Is("BEGIN"):
+	keyword, verb := summary.Keyword, summary.Verb
+	isBoundary := !summary.Operands.IsMalformed && !summary.Operands.IsReadOnly && (verb == query.VerbBegin || summary.EndsTransaction)
+	if s.isPostgres() {
+		verb, isBoundary = classifyPostgresBoundary(statement.text)
+	}
+	switch {
+	case isBoundary && verb == query.VerbBegin:
 		if err := s.flushGroup(ctx); err != nil {
 			return err
 		}
 		return s.locateError(statement, s.beginTransaction())
-	case s.transaction == nil && (isBoundary || verb.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK")):
+	case s.transaction == nil && (isBoundary || keyword.IsAny("SAVEPOINT", "RELEASE", "ROLLBACK")):
 		if err := s.flushGroup(ctx); err != nil {
 			return err
 		}
-		return s.locateError(statement, fmt.Errorf("%s needs a transaction that BEGIN has opened", verb.Text))
+		return s.locateError(statement, fmt.Errorf("%s needs a transaction that BEGIN has opened", keyword.Text))
 	case s.transaction == nil:
 		return s.runOutsideTransaction(ctx, statement)
 	case isBoundary:
-		return s.endTransaction(ctx, !verb.Is("ROLLBACK"))
+		return s.endTransaction(ctx, verb == query.VerbCommit)
+	case s.isPostgres() && (verb == query.VerbSavepoint || verb == query.VerbRelease || verb == query.VerbRollbackTo):
+		return s.locateError(statement, s.transaction.applySavepointCommand(verb, statement.text))
 	default:
 		s.transaction.statements = append(s.transaction.statements, statement)
 		s.transaction.byteCount += len(statement.text)
