@@ -146,7 +146,11 @@ func (f fixture) runScenario(t *testing.T, protocol protocol, scenario scenario,
 			t.Fatalf("%s: result %q (%v), expected %q", sql, actual, err, cmp.Or(expected, "success"))
 		}
 	}
-	if actual, err := runOther(ctx, "SELECT sum(n) FROM t"); err != nil || actual != fmt.Sprint(scenario.total[protocol.rules]) {
-		t.Fatalf("the table has the total %s (%v), expected %d", actual, err, scenario.total[protocol.rules])
+	expected := scenario.total[protocol.rules]
+	if protocol.rules == queuedRules && protocol.database == postgresDatabase { // A statement that ROLLBACK TO undoes never runs, and so cannot fail.
+		expected = scenario.total[postgresRules]
+	}
+	if actual, err := runOther(ctx, "SELECT sum(n) FROM t"); err != nil || actual != fmt.Sprint(expected) {
+		t.Fatalf("the table has the total %s (%v), expected %d", actual, err, expected)
 	}
 }
