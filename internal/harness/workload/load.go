@@ -25,7 +25,7 @@ const (
 // loadTimestampSQL is the timestamp of loaded row i.
 var loadTimestampSQL = fmt.Sprintf("%d + i", loadTimestamp)
 
-// Load creates the tables of dataset, fills them on the server and returns dataset. If an earlier call
+// Load creates the tables of dataset, fills them and returns dataset. If an earlier call
 // completed on this database, Load changes nothing and returns that call's dataset. It fails if
 // other tables have the same names. reportRows receives the size of each loaded batch.
 func Load(ctx context.Context, database Database, dataset Dataset, reportRows func(rowCount int64)) (Dataset, error) {
@@ -36,13 +36,29 @@ func Load(ctx context.Context, database Database, dataset Dataset, reportRows fu
 	if err := ExecuteAll(ctx, database, before); err != nil {
 		return dataset, err
 	}
-	for _, table := range dataset.describeTables() {
-		table.name = dataset.Schema.GetTableName(table.name)
-		if err := InsertBatches(ctx, database, table.rowCount, table.formatInsert, reportRows); err != nil {
-			return dataset, fmt.Errorf("load %s: %w", table.name, err)
-		}
+	if err := dataset.fillTables(ctx, database, reportRows); err != nil {
+		return dataset, err
 	}
 	return dataset, ExecuteAll(ctx, database, after)
+}
+
+// fillTables imports the freight rows into Quorate. The server computes any others.
+func (d Dataset) fillTables(ctx context.Context, database Database, reportRows func(rowCount int64)) error {
+	if target, isQuorate := database.(clientDatabase); isQuorate && d.Schema == SchemaFreight {
+		for _, table := range d.listImportedTables() {
+			if err := table.importRows(ctx, target.client, reportRows); err != nil {
+				return fmt.Errorf("load %s: %w", table.name, err)
+			}
+		}
+		return nil
+	}
+	for _, table := range d.describeTables() {
+		table.name = d.Schema.GetTableName(table.name)
+		if err := InsertBatches(ctx, database, table.rowCount, table.formatInsert, reportRows); err != nil {
+			return fmt.Errorf("load %s: %w", table.name, err)
+		}
+	}
+	return nil
 }
 
 // InsertBatches runs the statements that formatInsert returns for consecutive ranges of the rows

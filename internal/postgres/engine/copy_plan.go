@@ -60,7 +60,7 @@ func (e *Executor) planCopy(table *catalog.Relation, columns []*catalog.Column, 
 		return plan, err
 	}
 	fields, takesRecords := e.listCopyFields(columns)
-	takesRecords = takesRecords && plan.Target.TakesRecords && !isRowByRow
+	takesRecords = takesRecords && plan.Target.TakesRecords && !isRowByRow && !e.checksChangedRows(table)
 	defaults := make([]query.Value, plan.Target.ColumnCount)
 	for _, column := range table.ListColumns() {
 		if column.IsNotNull || column.Number == table.RowidColumn {

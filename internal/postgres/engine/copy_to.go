@@ -24,7 +24,7 @@ func (e *Executor) compileCopyQuery(statement *ast.CopyStmt) (*compiledPlan, err
 		for index, column := range columns {
 			sql += map[bool]string{true: " ", false: ", "}[index == 0] + types.QuoteIdentifier(column.Name)
 		}
-		sql += " FROM " + e.names.scope.QualifyName(table.Schema, table.Name)
+		sql += " FROM ONLY " + e.names.scope.QualifyName(table.Schema, table.Name)
 		if node, err = scan.Parse(sql); err != nil {
 			return nil, err
 		}

@@ -5,30 +5,24 @@ import (
 	"errors"
 	"slices"
 
+	"quorate/internal/bulkload"
 	"quorate/internal/postgres/copyformat"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
-const (
-	// copyChunkBytes is the input of one statement of a COPY in an interactive transaction.
-	copyChunkBytes = 1 << 20
-	// maxAtomicCopyBytes is the input up to which a COPY outside a block is one request, which runs only once.
-	maxAtomicCopyBytes = 48 << 20
-)
+const copyChunkBytes = bulkload.ChunkBytes
 
-// copyState belongs to one execution of COPY. COPY FROM runs as one statement for each chunk of whole rows.
+// copyState belongs to one execution of COPY.
 type copyState struct {
 	columnCount int
-	chunk       []byte
-	// load is set for a COPY whose rows are staged.
-	load query.Load
-	// earlierRowCount is the number of rows in the earlier chunks.
+	// chunk and load are the input of the next statement of a COPY FROM.
+	chunk []byte
+	load  query.Load
+	// earlierRowCount is the number of rows before chunk.
 	earlierRowCount int64
 	hasEarlierChunk bool
-	// commitsChunks says that each chunk is a transaction, because quorate.batched applies.
-	commitsChunks bool
 }
 
 // appendParameters appends the chunk, and 0 for the first chunk or else the number of its first row.
@@ -75,62 +69,86 @@ func (c *connection) executeCopyFrom(run *execution) error {
 	if err := c.describeCopy(run); err != nil {
 		return err
 	}
-	run.copy.commitsChunks = isWholeTransaction && run.settings.IsBatched && c.session.GetKey() == ""
 	c.output.buffer = run.appendCopyResponse(c.output.buffer, 'G')
 	c.flushOutput()
-	var input []byte
-	chunkBytes := copyChunkBytes
-	if isWholeTransaction && !run.copy.commitsChunks {
-		chunkBytes = maxAtomicCopyBytes
+	input := &copyInput{connection: c, options: run.Postgres.Copy}
+	if isWholeTransaction && run.settings.IsBatched && c.session.GetKey() == "" {
+		return c.copyInBatches(run, input)
 	}
-	for {
-		data, isDone, err := c.readCopyData()
+	if err := input.fillBuffer(bulkload.MaxDirectBytes); err != nil {
+		return err
+	}
+	if !input.isDone {
+		return c.copyThroughUpload(run, input)
+	}
+	run.copy.chunk = input.buffer
+	return c.executeSQL(run)
+}
+
+// copyInBatches commits each chunk.
+func (c *connection) copyInBatches(run *execution, input *copyInput) error {
+	for state := run.copy; ; state.hasEarlierChunk = true {
+		chunk, isLast, err := input.readChunk()
+		if state.chunk = chunk.Data; err != nil {
+			return err
+		} else if isLast {
+			return c.executeSQL(run)
+		}
+		outcome, err := c.runForAdapter(run, nil)
+		if err == nil {
+			err = c.session.Commit(c.ctx, "")
+		}
 		if err != nil {
 			return err
 		}
-		if isDone {
-			run.copy.chunk = input
-			return c.executeSQL(run)
-		}
-		if input = append(input, data...); len(input) < chunkBytes {
-			continue
-		}
-		if input, err = c.sendCopyChunks(run, input); err != nil {
-			return err
-		}
-		// A long row must not be searched again for each message.
-		chunkBytes = max(copyChunkBytes, 2*len(input))
-		c.reader.ReleaseMemory()
+		state.earlierRowCount += outcome.RowsAffected
 	}
 }
 
-// sendCopyChunks runs the whole rows of input, and returns the rest.
-func (c *connection) sendCopyChunks(run *execution, input []byte) (rest []byte, _ error) {
-	state, searchedBytes := run.copy, copyChunkBytes
-	for rest = input; len(rest) >= copyChunkBytes; {
-		length := run.Postgres.Copy.FindBoundary(rest[:min(searchedBytes, len(rest))], !state.hasEarlierChunk)
-		switch {
-		case length == 0 && searchedBytes < len(rest):
-			searchedBytes *= 2
-			continue
-		case length > query.MaxValueBytes, length == 0 && len(rest) > query.MaxValueBytes:
-			return nil, query.NewSQLError(sqlstate.ProgramLimitExceeded, "a row of the COPY data exceeds the limit of %d bytes", query.MaxValueBytes)
-		case length == 0:
-			return append(input[:0], rest...), nil
+// copyInput divides the data of a COPY FROM into chunks of whole rows.
+type copyInput struct {
+	connection *connection
+	options    *copyformat.Options
+	buffer     []byte
+	// isDone says that CopyDone follows buffer.
+	isDone, hasEarlierChunk bool
+}
+
+// fillBuffer reads until the buffer has sizeBytes or the data ends.
+func (i *copyInput) fillBuffer(sizeBytes int) error {
+	defer i.connection.reader.ReleaseMemory()
+	for len(i.buffer) < sizeBytes && !i.isDone {
+		data, isDone, err := i.connection.readCopyData()
+		if err != nil {
+			return err
 		}
-		state.chunk, rest, searchedBytes = rest[:length], rest[length:], copyChunkBytes
-		outcome, err := c.runForAdapter(run, nil)
-		if err == nil && state.commitsChunks {
-			err = c.session.Commit(c.ctx, "")
+		if i.hasEarlierChunk && len(i.buffer)+len(data) > cap(i.buffer) {
+			i.buffer = slices.Grow(i.buffer, max(sizeBytes+sizeBytes/8-len(i.buffer), len(data)))
 		}
-		if query.GetClass(err) == query.ClassLimit && !state.commitsChunks {
-			return nil, new(*query.ConvertError(err)).WithHint("With SET quorate.batched = on, a COPY outside a transaction commits in parts.")
-		} else if err != nil {
-			return nil, err
-		}
-		state.earlierRowCount, state.hasEarlierChunk = state.earlierRowCount+outcome.RowsAffected, true
+		i.buffer, i.isDone = append(i.buffer, data...), isDone
 	}
-	return slices.Clone(rest), nil
+	return nil
+}
+
+// readChunk returns a chunk that the caller may retain.
+func (i *copyInput) readChunk() (chunk bulkload.Chunk, isLast bool, _ error) {
+	chunk.IsFirst = !i.hasEarlierChunk
+	for searchedBytes := copyChunkBytes; ; searchedBytes *= 2 {
+		if err := i.fillBuffer(searchedBytes); err != nil {
+			return chunk, false, err
+		}
+		length := len(i.buffer)
+		if isLast = i.isDone && length <= searchedBytes; !isLast {
+			length = i.options.FindBoundary(i.buffer[:searchedBytes], chunk.IsFirst)
+		}
+		if length >= query.MaxValueBytes || length == 0 && searchedBytes >= query.MaxValueBytes {
+			return chunk, false, query.NewSQLError(sqlstate.ProgramLimitExceeded, "a row of the COPY data exceeds the limit of %d bytes", query.MaxValueBytes)
+		}
+		if length > 0 || isLast {
+			chunk.Data, i.buffer, i.hasEarlierChunk = i.buffer[:length:length], i.buffer[length:], true
+			return chunk, isLast, nil
+		}
+	}
 }
 
 // readCopyData returns the content of the next CopyData message, or isDone after CopyDone.
