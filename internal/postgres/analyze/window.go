@@ -107,8 +107,12 @@ func analyzeFrameOffset(s *scope, unit string, node *ast.Node, keys []ir.SortKey
 	keyType := keys[0].Expr.GetType().Type.GetBase()
 	switch keyType {
 	case types.Int2, types.Int4, types.Int8:
-	case types.Date, types.Timestamp, types.Timestamptz, types.Time:
+	case types.Date, types.Timestamp, types.Timestamptz, types.Time, types.Interval:
 		offsetType = types.Interval
+	case types.Float4, types.Float8:
+		offsetType = types.Float8
+	case types.Numeric:
+		offsetType = types.Numeric
 	default:
 		offsetType = nil
 	}

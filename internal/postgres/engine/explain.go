@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -28,63 +27,41 @@ var (
 	ignoredExplainOptions = []string{"buffers", "costs", "generic_plan", "memory", "serialize", "settings", "summary", "timing", "verbose", "wal"}
 )
 
-// planNode is one line of SQLite's EXPLAIN QUERY PLAN, or a group of them.
-type planNode struct {
-	Description string      `json:"Node Type"`
-	Children    []*planNode `json:"Plans,omitempty"`
-}
-
-func (n *planNode) addChild(description string) *planNode {
-	child := &planNode{Description: description}
-	n.Children = append(n.Children, child)
-	return child
-}
-
-func (n *planNode) appendLines(lines []string, depth int) []string {
-	line := n.Description
-	if depth > 0 {
-		line = strings.Repeat("      ", depth-1) + "  ->  " + line
-	}
-	lines = append(lines, line)
-	for _, child := range n.Children {
-		lines = child.appendLines(lines, depth+1)
-	}
-	return lines
-}
-
 // explanation is a compiled EXPLAIN.
 type explanation struct {
-	plan                  *compiledPlan
-	runsStatement, isJSON bool
+	plan          *compiledPlan
+	runsStatement bool
+	// format is a key of explainFormats.
+	format string
 }
 
 func (x *explanation) listColumns() []query.Column {
 	dataType := types.Text
-	if x.isJSON {
+	if x.format == "json" {
 		dataType = types.JSON
 	}
 	return []query.Column{describeColumn(ir.Column{Name: "QUERY PLAN", Typed: ir.NewTyped(dataType)})}
 }
 
 func (e *Executor) compileExplain(statement *ast.ExplainStmt) (compiled explanation, err error) {
+	compiled.format = "text"
 	for _, node := range statement.Options {
 		option := node.GetDefElem()
 		value := strings.ToLower(option.Arg.GetString_().GetSval())
 		if number := option.Arg.GetInteger(); number != nil {
 			value = strconv.Itoa(int(number.Ival))
 		}
-		switch {
-		case option.Defname == "analyze":
-			compiled.runsStatement = slices.Contains([]string{"", "true", "on", "1"}, value)
-			if !compiled.runsStatement && !slices.Contains([]string{"false", "off", "0"}, value) {
-				return compiled, query.NewSQLError(sqlstate.SyntaxError, "analyze requires a Boolean value")
-			}
+		switch isTrue := slices.Contains([]string{"", "true", "on", "1"}, value); {
 		case option.Defname == "format":
-			if compiled.isJSON = value == "json"; !compiled.isJSON && value != "text" {
-				return compiled, query.NewSQLError(sqlstate.FeatureNotSupported, `the EXPLAIN format "%s" is not supported`, value)
+			if compiled.format = value; explainFormats[value] == nil {
+				return compiled, query.NewSQLError(sqlstate.InvalidParameterValue, `unrecognized value for EXPLAIN option "format": "%s"`, value)
 			}
-		case !slices.Contains(ignoredExplainOptions, option.Defname):
+		case option.Defname != "analyze" && !slices.Contains(ignoredExplainOptions, option.Defname):
 			return compiled, query.NewSQLError(sqlstate.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname)
+		case option.Defname != "serialize" && !isTrue && !slices.Contains([]string{"false", "off", "0"}, value):
+			return compiled, query.NewSQLError(sqlstate.SyntaxError, "%s requires a Boolean value", option.Defname)
+		case option.Defname == "analyze":
+			compiled.runsStatement = isTrue
 		}
 	}
 	if !isPlanned(statement.Query) {
@@ -129,16 +106,9 @@ func (e *Executor) runExplain(statement *ast.ExplainStmt, results query.ResultWr
 		}
 		root.Description += fmt.Sprintf(" (actual rows=%d)", max(changedRowCount, int64(counter)))
 	}
-	lines := root.appendLines(nil, 0)
-	if compiled.isJSON {
-		var text strings.Builder
-		encoder := json.NewEncoder(&text)
-		encoder.SetEscapeHTML(false)
-		encoder.SetIndent("", "  ")
-		if err := encoder.Encode([]map[string]*planNode{{"Plan": root}}); err != nil {
-			return err
-		}
-		lines = []string{strings.TrimSpace(text.String())}
+	lines, err := explainFormats[compiled.format](root)
+	if err != nil {
+		return err
 	}
 	err = results.BeginRows(compiled.listColumns())
 	for index := 0; index < len(lines) && err == nil; index++ {

@@ -2,17 +2,16 @@ package lower
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
-	"quorate/internal/postgres/types"
-	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
 func renderAggregate(r *renderer, node *ir.Aggregate) string {
+	if hasIrregularOffset(node.Window) {
+		return renderRangeFrame(r, node)
+	}
 	var sql string
 	if node.Function.Native != "" {
 		sql = renderNativeAggregate(r, node)
@@ -38,6 +37,9 @@ func renderNativeAggregate(r *renderer, node *ir.Aggregate) string {
 	}
 	if code, last := positiveArgumentErrors[name], len(arguments)-1; code != "" {
 		count := renderRepeatable(r, node.Arguments[last])
+		if constant := asConstant(node.Arguments[last]); constant != nil && constant.IsNull() {
+			return "lead(NULL)"
+		}
 		arguments[last] = "CASE WHEN " + count + " > 0 THEN " + count + " WHEN " + count + " IS NULL THEN " +
 			formatRaise(sqlstate.FeatureNotSupported, "a null argument of "+name+" is not supported") +
 			" ELSE " + formatRaise(code, "argument of "+name+" must be greater than zero") + " END"
@@ -112,56 +114,4 @@ func renderSortKeys(r *renderer, keys []ir.SortKey) string {
 		list[index] = formatSortKey(r, renderKey(r, key.Expr), key)
 	}
 	return joinList(list)
-}
-
-func renderWindow(r *renderer, window *ir.Window) string {
-	partition := make([]string, len(window.PartitionBy))
-	for index, key := range window.PartitionBy {
-		partition[index] = renderKey(r, key)
-	}
-	sql, frame := formatClause("PARTITION BY", joinList(partition)), window.Frame
-	if frame == nil {
-		return strings.TrimSpace(sql + formatClause("ORDER BY", renderSortKeys(r, window.OrderBy)))
-	}
-	var keyType *types.Type
-	if frame.Unit == "RANGE" && (frame.Start.Offset != nil || frame.End.Offset != nil) {
-		keyType = window.OrderBy[0].Expr.GetType().Type.GetBase()
-	}
-	if keyType == types.Date { // The offsets are in microseconds.
-		sql += " ORDER BY " + formatSortKey(r, renderExpr(r, window.OrderBy[0].Expr)+" * "+strconv.Itoa(microsecondsPerDay), window.OrderBy[0])
-	} else {
-		sql += formatClause("ORDER BY", renderSortKeys(r, window.OrderBy))
-	}
-	return strings.TrimSpace(sql + " " + frame.Unit + " BETWEEN " + renderFrameBound(r, frame.Start, keyType) + " AND " +
-		renderFrameBound(r, frame.End, keyType) + formatClause("EXCLUDE", frame.Exclusion))
-}
-
-const microsecondsPerDay = 86_400_000_000
-
-// renderFrameBound receives the type of the sort key of a RANGE frame with an offset, or nil.
-func renderFrameBound(r *renderer, bound ir.FrameBound, keyType *types.Type) string {
-	if bound.Offset == nil {
-		return bound.Kind
-	}
-	if !isBindable(bound.Offset) { // SQLite accepts only a literal or a parameter.
-		refuseFeature("a computed offset in a window frame")
-	}
-	isInterval := bound.Offset.GetType().Type == types.Interval
-	return r.addBinding(nil, bindChecked(r.planner, bound.Offset, func(inputs *Inputs, offset query.Value) (query.Value, error) {
-		if offset.Kind() == query.KindNull {
-			return offset, query.NewSQLError(sqlstate.NullValueNotAllowed, "frame offset must not be null")
-		}
-		if isInterval {
-			interval, zone := types.GetInterval(offset), inputs.Context.TimeZone
-			hasFixedDays := keyType != types.Time && (keyType != types.Timestamptz || zone == nil || zone.Name() == "UTC")
-			if interval.Months != 0 || interval.Days != 0 && (!hasFixedDays || max(interval.Days, -interval.Days) > 1<<20) || interval.Microseconds > 1<<60 {
-				return offset, query.NewSQLError(sqlstate.FeatureNotSupported, "a frame offset in months, or in days outside of UTC, is not supported")
-			}
-			offset = query.NewInteger(interval.Days*microsecondsPerDay + interval.Microseconds)
-		}
-		if offset.Integer() < 0 {
-			return offset, query.NewSQLError(sqlstate.InvalidPrecedingOrFollowing, "frame offset must not be negative")
-		}
-		return offset, nil
-	})) + " " + bound.Kind
 }

@@ -199,15 +199,14 @@ func bindRows(p *planner, values []ir.Expr, columnCount int) binding {
 	}
 }
 
-// bindChecked passes the value of a bindable expression through check.
-func bindChecked(p *planner, expression ir.Expr, check func(*Inputs, query.Value) (query.Value, error)) binding {
-	operand := compileBinding(p, expression)
+// bindChecked passes the value of operand through check.
+func bindChecked(operand binding, check func(query.Value) (query.Value, error)) binding {
 	return func(inputs *Inputs) (query.Value, error) {
 		value, err := operand(inputs)
 		if err != nil {
 			return value, err
 		}
-		return check(inputs, value)
+		return check(value)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/types"
-	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -18,7 +17,6 @@ func addChecks(write *ir.Write) *ir.Write {
 		return write
 	}
 	checked, text := *write, ir.NewTyped(types.Text)
-	newText := func(content string) ir.Expr { return &ir.Const{Typed: text, Value: query.NewText(content)} }
 	if checked.Returning = slices.Clone(write.Returning); write.Returning == nil {
 		checked.Returning = []ir.Expr{trueConstant}
 	}

@@ -78,3 +78,7 @@ func pinConstant(expression ir.Expr) *ir.Const {
 	constant.Pin()
 	return constant
 }
+
+func newText(content string) ir.Expr {
+	return &ir.Const{Typed: ir.NewTyped(types.Text), Value: query.NewText(content)}
+}

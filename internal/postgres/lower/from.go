@@ -141,7 +141,7 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 		isLateral = source.IsLateral && source.Query.GetUsage().References(from.sources...)
 		sql = placeDerivedTable(r, source, from.keepsOrder)
 	default:
-		sql, isVirtual = placeTable(r, source), source.Relation.SystemSource != ""
+		sql, isVirtual = placeTable(r, source, isLocked(source, from.locks)), source.Relation.SystemSource != ""
 	}
 	isNullable := slices.Contains(from.nullable, source)
 	// A field with a default from json_populate_record is not null by itself in a row that an outer join supplies.
@@ -179,13 +179,16 @@ func placeStoredTable(r *renderer, source *ir.Source, alias string) *placement {
 	return place
 }
 
-func placeTable(r *renderer, source *ir.Source) string {
+func placeTable(r *renderer, source *ir.Source, locksRows bool) string {
 	alias := r.newAlias()
 	place := placeStoredTable(r, source, alias)
 	if source.Relation.SystemSource != "" {
 		place.isStored, place.hasAffinity = false, false
 	}
-	if r.changes[source.Relation.OID] != nil {
+	if r.changes[source.Relation.OID] != nil && !locksRows {
+		if index := slices.IndexFunc(source.Columns, isRowIDColumn); index >= 0 && r.getColumnUse(source).isRead[index] {
+			refuseFeature(`reading ctid of table "%s" after the statement has changed it`, source.Relation.Name)
+		}
 		place.isStored = false
 		return "(" + renderFormerRows(r, source) + ") AS " + alias
 	}

@@ -32,12 +32,19 @@ func renderJSONFields(r *renderer, call *ir.Call, object string) (values []strin
 		base = renderRepeatable(r, call.Arguments[0])
 	}
 	for index, field := range call.ListFields() {
-		arguments := []string{object, quoteString(field.Name), formatOID(field.Type.OID), strconv.Itoa(int(field.Modifier))}
+		if field.Type.Base != nil {
+			field.Modifier = field.Type.BaseModifier
+		}
+		arguments := []string{object, quoteString(field.Name), formatOID(field.Type.GetBase().OID), strconv.Itoa(int(field.Modifier))}
 		argumentTypes := []*types.Type{getJSONArgument(call).GetType().Type, types.Text, types.ObjectID, types.Int4}
 		if base != "" {
 			arguments, argumentTypes = append(arguments, formatField(base, index)), append(argumentTypes, field.Type)
 		}
-		values = append(values, builtin.GetJSONField.FormatCall(arguments, argumentTypes))
+		value := builtin.GetJSONField.FormatCall(arguments, argumentTypes)
+		if field.Type.Base != nil {
+			value = builtin.CheckDomain.FormatCall([]string{value, formatOID(field.Type.OID)}, nil)
+		}
+		values = append(values, value)
 	}
 	return values
 }

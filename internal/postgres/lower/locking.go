@@ -2,12 +2,31 @@ package lower
 
 import (
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/ir"
 )
 
 func hasLockedSources(q *ir.Query) bool {
 	return slices.ContainsFunc(q.Locks, func(lock ir.Lock) bool { return len(lock.Sources) > 0 })
+}
+
+func isLocked(source *ir.Source, locks []ir.Lock) bool {
+	return slices.ContainsFunc(locks, func(lock ir.Lock) bool { return slices.Contains(lock.Sources, source) })
+}
+
+// renderLockFilter is renderFilter for q. PostgreSQL skips a row to lock if the statement itself has changed it.
+func renderLockFilter(r *renderer, q *ir.Query, terms []ir.Expr) string {
+	var conditions []string
+	for _, source := range ir.ListSources(q.Select.From...) {
+		if source.IsTable() && isLocked(source, q.Locks) {
+			conditions = append(conditions, renderUnchangedTests(r, source.Relation, r.placements[source].alias)...)
+		}
+	}
+	if len(terms) > 0 {
+		conditions = append(conditions, renderFilter(r, terms))
+	}
+	return strings.Join(conditions, " AND ")
 }
 
 // locksAllTables reports whether q has a clause like lock for all of its sources.
@@ -44,8 +63,6 @@ func renderLocks(r *renderer, locks []ir.Lock) string {
 			case source.Query != nil && locksAllTables(source.Query, lock):
 			case !source.IsTable():
 				refuseFeature(`locking the rows of the view or subquery "%s"`, source.Name)
-			case r.changes[source.Relation.OID] != nil:
-				refuseFeature(`locking rows of table "%s" after a WITH query has changed it`, source.Relation.Name)
 			case aliases != nil && (lock.Strength != clause.Strength || lock.SkipsLocked != clause.SkipsLocked || lock.IsNoWait != clause.IsNoWait):
 				refuseFeature("combining different locking clauses")
 			case source.Relation.SystemSource == "":

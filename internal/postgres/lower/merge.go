@@ -38,7 +38,7 @@ func renderMergeJoin(r *renderer, write *ir.Write) (from, rowid string, matches 
 	} else if keepsSource {
 		join.Kind = ir.JoinLeft
 	}
-	rowidIndex := slices.IndexFunc(write.Target.Columns, func(column ir.Column) bool { return column.Number == ir.RowIDNumber })
+	rowidIndex := slices.IndexFunc(write.Target.Columns, isRowIDColumn)
 	r.getColumnUse(write.Target).isRead[rowidIndex] = true
 	from = renderFrom(r, fromClause{items: []ir.FromItem{join}, keepsOrder: true})
 	rowid, hasSource := r.placements[write.Target].columns[rowidIndex], "1"

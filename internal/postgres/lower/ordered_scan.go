@@ -84,7 +84,7 @@ func findOrderingIndex(source *ir.Source, key ir.Expr, fixed []ir.Expr) (best *i
 // renderProbe returns a query that is true if searches have many matches, and the start of the ordered index enough.
 func (scan *orderedScan) renderProbe(p *planner, q *ir.Query) *Step {
 	r := p.newRenderer()
-	from, alias := placeTable(r, scan.source), r.placements[scan.source].alias
+	from, alias := placeTable(r, scan.source, false), r.placements[scan.source].alias
 	count := "(max(1, min(" + renderCount(r, limitKind, q.Limit) + ", 10000)) + min(" + renderCount(r, offsetKind, q.Offset) + ", 100000))"
 	hasManyMatches := "SELECT 1 FROM " + from + " WHERE " + renderFilter(r, slices.Concat(scan.bounds, scan.searches)) + " LIMIT 1 OFFSET 200 + 10 * " + count
 	start := "SELECT * FROM " + from + formatClause("WHERE", renderFilter(r, scan.bounds)) + " ORDER BY " + renderSortKeys(r, q.OrderBy[:1]) + " LIMIT 500 + 50 * " + count

@@ -229,7 +229,7 @@ func renderCount(r *renderer, kind countKind, count ir.Expr) string {
 			renderExpr(r, count) + " AS n" + barrier + "))"
 	}
 	// SQLite compiles a statement again for each value of a parameter that is a limit by itself.
-	return "(" + r.addBinding(nil, bindChecked(r.planner, count, func(_ *Inputs, value query.Value) (query.Value, error) {
+	return "(" + r.addBinding(nil, bindChecked(compileBinding(r.planner, count), func(value query.Value) (query.Value, error) {
 		if value.Kind() == query.KindNull {
 			return query.NewInteger(kind.unlimited), nil
 		}

@@ -113,6 +113,8 @@ func needsRowWrite(p *planner, write *ir.Write, keepsFormerRows bool) bool {
 	return write.Verb == ir.Merge || readsFormerRow || needsSnapshot || write.Latter != nil || firesTriggers(p, write) || computesEachRow(p, write)
 }
 
+func isRowIDColumn(column ir.Column) bool { return column.Number == ir.RowIDNumber }
+
 func isLockerColumn(column ir.Column) bool { return column.Number == ir.LockerNumber }
 
 // newRowWrite returns the action for the rows to which write applies verb, without the SQL of an INSERT.

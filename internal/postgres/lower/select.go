@@ -29,7 +29,7 @@ func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
 	terms := splitCondition(s.Where)
 	isVolatile := ir.GetUsage(b.pending...).IsVolatile
 	b.from = renderFrom(r, fromClause{items: s.From, terms: terms, locks: q.Locks, keepsOrder: isVolatile})
-	b.where = renderFilter(r, terms)
+	b.where = renderLockFilter(r, q, terms)
 	if s.IsGrouped {
 		if s.HasSetFunctions {
 			b.applySetFunctions(s.GroupBy)

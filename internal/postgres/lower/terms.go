@@ -130,7 +130,7 @@ func extractPrefix(pattern []byte) (prefix []byte) {
 
 func renderPrefixBound(r *renderer, bound *prefixBound) string {
 	isUpper := bound.isUpper
-	return r.addBinding(bound, bindChecked(r.planner, bound.pattern, func(_ *Inputs, pattern query.Value) (query.Value, error) {
+	return r.addBinding(bound, bindChecked(compileBinding(r.planner, bound.pattern), func(pattern query.Value) (query.Value, error) {
 		prefix := extractPrefix(pattern.Bytes())
 		if isUpper {
 			prefix = append(prefix, 0xff) // UTF-8 does not have this byte.

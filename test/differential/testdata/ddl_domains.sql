@@ -118,3 +118,7 @@ SELECT '{wrong}'::email[];
 CREATE TABLE generated (a int, b key GENERATED ALWAYS AS (a) STORED);
 -- refused
 CREATE TABLE nulled (a key REFERENCES account ON DELETE SET NULL);
+CREATE DOMAIN json_price AS numeric(6,2) NOT NULL CHECK (VALUE > 0);
+SELECT * FROM jsonb_to_record('{"p": 2.345}') x (p json_price);
+SELECT * FROM jsonb_to_record('{"p": 0.001}') x (p json_price);
+SELECT * FROM json_to_recordset('[{}]') x (p json_price);

@@ -10,8 +10,6 @@ SELECT 'a' COLLATE "en-US-x-icu";
 -- refused
 SELECT xmin FROM items;
 -- refused
-SELECT sum(id) OVER (ORDER BY day RANGE '1 month' PRECEDING) FROM items;
--- refused
 SELECT nextval('numbers') > ALL (SELECT id FROM items);
 -- refused
 SELECT * FROM all_items FOR UPDATE;

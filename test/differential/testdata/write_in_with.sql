@@ -62,3 +62,6 @@ DELETE FROM firings;
 ALTER TABLE copies ADD FOREIGN KEY (id) REFERENCES slots ON DELETE CASCADE NOT VALID;
 DELETE FROM slots WHERE id IN (1, 5);
 SELECT event, count(*) FROM firings GROUP BY 1;
+INSERT INTO slots VALUES (11, 'a'), (12, 'b'), (13, 'c');
+WITH changed AS (UPDATE slots SET label = 'z' WHERE id = 11 RETURNING *), others AS MATERIALIZED (SELECT g FROM generate_series(11, 12) g WHERE (SELECT count(*) FROM changed) > 0)
+  SELECT * FROM (SELECT slots.* FROM slots JOIN others ON id = g FOR NO KEY UPDATE OF slots) s UNION ALL TABLE changed;

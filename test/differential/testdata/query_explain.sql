@@ -1,0 +1,11 @@
+CREATE TABLE items (id integer PRIMARY KEY);
+-- ignore rows
+EXPLAIN (ANALYZE, COSTS OFF, FORMAT JSON) INSERT INTO items VALUES (1);
+-- ignore rows
+EXPLAIN (ANALYZE false, FORMAT YAML) DELETE FROM items;
+-- ignore rows
+EXPLAIN MERGE INTO items USING (SELECT) s ON true WHEN MATCHED THEN DELETE;
+TABLE items;
+EXPLAIN (COSTS maybe) TABLE items;
+EXPLAIN (FORMAT csv) TABLE items;
+EXPLAIN (COLOR) TABLE items;
