@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"quorate/internal/storage/filesystem"
 	"quorate/internal/storage/patch"
 )
 
@@ -87,6 +88,10 @@ func (r *blockReader) readRecord(source *table, stored entry, buffer []byte) ([]
 		return nil, fmt.Errorf("%w: entry refers to unlisted segment %d", ErrCorrupt, stored.segmentID())
 	}
 	record := buffer[:stored.length()]
+	if !usage.segment.usesDirectReads.Load() && filesystem.ReadCached(usage.segment.file, record, stored.offset()) {
+		return record, nil
+	}
+	usage.segment.uncachedReadCount.Add(1)
 	_, err := usage.segment.file.ReadAt(record, stored.offset())
 	if errors.Is(err, io.EOF) {
 		err = wrapCorruption(stored, err)

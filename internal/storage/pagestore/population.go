@@ -3,6 +3,7 @@ package pagestore
 import (
 	"runtime"
 	"sync/atomic"
+	"unsafe"
 
 	"quorate/internal/platform/memory"
 )
@@ -11,14 +12,16 @@ import (
 const (
 	populateStepFrames = memory.HugePageBytes / PageSize
 	populateLeadSteps  = 8
+	bucketBytes        = 4
 	// Readers cache no page while maxPendingStepCount steps are unfinished, which leaves the rest of the lead to the writer.
 	maxPendingStepCount = populateLeadSteps / 2
 )
 
 // arenaPopulation counts steps from the start of the arena. One goroutine runs while pendingCount is positive.
 type arenaPopulation struct {
-	requestedCount int // Guarded by Store.mutex.
-	pendingCount   atomic.Int32
+	requestedCount      int // Guarded by Store.mutex.
+	pendingCount        atomic.Int32
+	hasPopulatedBuckets atomic.Bool
 }
 
 func (c *cache) isPopulationBehindLocked() bool {
@@ -36,6 +39,13 @@ func (c *cache) populateAheadLocked() {
 }
 
 func (c *cache) populateSteps(step int) {
+	// A lookup maps the shared zero page to a new bucket. Replacing that, under Store.mutex, interrupts every processor
+	// of the process and waits for the slowest. A small database does not get this far, and keeps the memory.
+	defer func() {
+		if step*memory.HugePageBytes >= 2*bucketBytes*len(c.buckets) && !c.population.hasPopulatedBuckets.Swap(true) {
+			memory.PopulatePages(unsafe.Slice((*byte)(unsafe.Pointer(&c.buckets[0])), bucketBytes*len(c.buckets)))
+		}
+	}()
 	for isPending := true; isPending; step++ {
 		end := min((step+1)*populateStepFrames, c.capacity) * PageSize
 		memory.PopulatePages(c.arena[step*memory.HugePageBytes : end])

@@ -86,11 +86,13 @@ func (v *Version) readUncachedPage(key pageKey, batchReader *blockReader, destin
 	if batchReader == nil && s.AreMissesSlow() {
 		scheduler.ReleaseWorker()
 	}
-	startTime := timeutil.ReadMonotonicClock()
+	startTime, uncachedReadCount := timeutil.ReadMonotonicClock(), s.uncachedReadCount.Load()
 	err := s.readStoredPage(base, key, batchReader, destination)
 	readTime := timeutil.ReadMonotonicClock() - startTime
 	latency.PageMiss.Record(readTime)
-	hasWaited := readTime >= minDeviceReadTime || batchReader != nil && batchReader.batch.fullRecords.hasWaited
+	// A busy processor makes cached reads slow too. Taking them for device reads would add threads and pre-execution.
+	hasWaited := readTime >= minDeviceReadTime && s.uncachedReadCount.Load() != uncachedReadCount ||
+		batchReader != nil && batchReader.batch.fullRecords.hasWaited
 	if reserved != 0 {
 		copy(s.cache.getBuffer(reserved), destination)
 	}

@@ -37,10 +37,11 @@ func parseSegmentName(name string) (id segmentID, isSegment bool) {
 
 // segment is an append-only file of records.
 type segment struct {
-	id              segmentID
-	file            filesystem.File
-	usesDirectReads *atomic.Bool // That of the store.
-	size            int64        // Guarded by Store.diskLock.
+	id                segmentID
+	file              filesystem.File
+	usesDirectReads   *atomic.Bool   // That of the store.
+	uncachedReadCount *atomic.Uint64 // That of the store.
+	size              int64          // Guarded by Store.diskLock.
 }
 
 // segmentSet owns the segment files and appends records in small, paced steps. Its user holds
@@ -79,7 +80,9 @@ func (s *segmentSet) openSegment(id segmentID, mode filesystem.OpenMode) (*segme
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	s.byID[id], s.lastID = &segment{id: id, file: file, size: size, usesDirectReads: &s.store.usesDirectReads}, max(s.lastID, id)
+	s.byID[id], s.lastID = &segment{
+		id: id, file: file, size: size, usesDirectReads: &s.store.usesDirectReads, uncachedReadCount: &s.store.uncachedReadCount,
+	}, max(s.lastID, id)
 	s.store.counters.diskBytes.Add(size)
 	return s.byID[id], nil
 }

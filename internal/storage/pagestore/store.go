@@ -87,6 +87,8 @@ type Store struct {
 
 	urgentWaiterCount atomic.Int32 // Callers that wait for or hold diskLock and suspend pacing.
 	usesDirectReads   atomic.Bool  // Whether batches of reads bypass the kernel's cache.
+	// uncachedReadCount counts the reads of single records that the kernel's cache may not have served.
+	uncachedReadCount atomic.Uint64
 	isSpaceLow        atomic.Bool
 	hasErasedDeltas   atomic.Bool // Whether Scrub has found one that the next checkpoint should replace.
 	throttle          flushThrottle
