@@ -232,3 +232,18 @@ func TestUpgradeOvertakesAWaiterForTheSameRow(t *testing.T) {
 		requireEqual(t, getWaiterResult(), formatOutcome("1", 1, nil))
 	}
 }
+
+func TestLongTransactionFollowsCommitsThatDrawFromASequence(t *testing.T) {
+	t.Parallel()
+	const stepCount = 600
+	run, transaction := newShop(t, "CREATE TABLE item (id bigserial PRIMARY KEY, name text UNIQUE)")
+	for step := range stepCount {
+		run.mustRun(transaction, fmt.Sprintf("INSERT INTO item (name) VALUES ('own %d')", step))
+		run.mustRun(nil, fmt.Sprintf("INSERT INTO item (name) VALUES ('other %d')", step))
+		run.requireValue(transaction, "SELECT count(*) FROM item", 2*step+2)
+	}
+	transaction.mustCommit()
+	if count := run.node.ReplayedStatementCount.Load(); count > 40*stepCount {
+		t.Errorf("%d steps have replayed %d statements", stepCount, count)
+	}
+}

@@ -35,10 +35,10 @@ type RowFeed struct {
 	explainedWriteCount uint64
 
 	mutex sync.Mutex
-	// entries has all changes between the versions firstSequence and lastSequence. Its elements are immutable.
-	entries                     []FeedEntry
-	firstSequence, lastSequence uint64
-	sizeBytes                   int
+	// entries has all changes after the version with firstSequence, unless that is 0. Its elements are immutable.
+	entries       []FeedEntry
+	firstSequence uint64
+	sizeBytes     int
 }
 
 // Subscribe makes the feed cover the versions from the next sealed one on, until the one call of Unsubscribe.
@@ -55,7 +55,7 @@ func (f *RowFeed) ListEntries(fromSequence, toSequence uint64) (_ []FeedEntry, i
 		index, _ := slices.BinarySearchFunc(f.entries, sequence, func(entry FeedEntry, sequence uint64) int { return cmp.Compare(entry.outdatedSequence, sequence) })
 		return index
 	}
-	if fromSequence < f.firstSequence || toSequence > f.lastSequence {
+	if f.firstSequence == 0 || fromSequence < f.firstSequence {
 		return nil, false
 	}
 	return f.entries[findIndex(fromSequence):findIndex(toSequence)], true
@@ -66,7 +66,7 @@ func (f *RowFeed) reset() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isRecording, f.unsealed, f.committedCount = false, nil, 0
-	f.entries, f.firstSequence, f.lastSequence, f.sizeBytes = nil, 0, 0, 0
+	f.entries, f.firstSequence, f.sizeBytes = nil, 0, 0
 }
 
 func (f *RowFeed) beginTransaction(writeCount uint64) {
@@ -120,8 +120,10 @@ func (h *Head) SealRowFeed() {
 func (f *RowFeed) publishEntries(outdatedSequence uint64, isComplete bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.lastSequence = outdatedSequence + 1; !isComplete {
-		f.entries, f.firstSequence, f.sizeBytes = nil, f.lastSequence, 0
+	if !isComplete {
+		if f.entries, f.firstSequence, f.sizeBytes = nil, 0, 0; f.isRecording {
+			f.firstSequence = outdatedSequence + 1
+		}
 		return
 	}
 	for _, entry := range f.unsealed {
