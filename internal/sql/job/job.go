@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
@@ -170,19 +170,21 @@ func (j *job) waitForRows() error {
 
 // lockTables makes writes to tables wait, for at most the blocking timeout of request.
 func (j *job) lockTables(head *writer.Head, tables map[string]bool, request *query.Request) {
+	j.lockTablesAndRows(head, tables, nil, request)
+}
+
+// lockTablesAndRows also makes the writes wait that conflict with rows, which may be nil.
+func (j *job) lockTablesAndRows(head *writer.Head, tables map[string]bool, rows *rowchange.Footprint, request *query.Request) {
 	previous := j.lock
 	j.lock, j.lockRequest = writer.NewTableLock(tables, previous), request
-	if request.BlockingTimeout == 0 && slices.ContainsFunc(request.Statements, isPostgresSchemaChange) {
-		j.lockRequest = nil // As in PostgreSQL, the writes to the tables wait until the change ends.
+	// As in PostgreSQL, the other writes wait until the job ends. The default timeout protects only whole tables.
+	if j.lock.Rows = rows; request.BlockingTimeout == 0 && (len(tables) == 0 || request.Statements[0].IsPostgres()) {
+		j.lockRequest = nil
 	}
 	head.AddTableLock(j.lock)
 	if previous != nil {
 		head.RemoveTableLock(previous)
 	}
-}
-
-func isPostgresSchemaChange(statement query.Statement) bool {
-	return statement.IsPostgres() && statement.Analysis.ChangesSchema
 }
 
 func (j *job) unlockTables(head *writer.Head) {

@@ -25,16 +25,17 @@ type phase struct {
 }
 
 var (
-	phaseExecuting  = phase{"executing", 0, 0.6}
-	phaseBuilding   = phase{"building", 0, 0.75}
-	phaseAnalyzing  = phase{"analyzing", 0, 1}
-	phaseStoring    = phase{"storing", 0.75, 0.95}
-	phaseWaiting    = phase{"waiting for another job", 0.6, 0.6}
-	phaseStaging    = phase{"staging", 0.6, 1}
-	phaseCatchingUp = phase{"catching up", 0.95, 1}
-	phaseChanging   = phase{"changing rows", 0, 1}
-	phaseMoving     = phase{"moving pages", 0, 1}
-	phaseMerging    = phase{"merging", 0, 1}
+	phaseExecuting   = phase{"executing", 0, 0.6}
+	phaseBuilding    = phase{"building", 0, 0.75}
+	phaseAnalyzing   = phase{"analyzing", 0, 1}
+	phaseStoring     = phase{"storing", 0.75, 0.95}
+	phaseWaiting     = phase{"waiting for another job", 0.6, 0.6}
+	phaseStaging     = phase{"staging", 0.6, 1}
+	phaseStoringRows = phase{"storing", 0.6, 1}
+	phaseCatchingUp  = phase{"catching up", 0.95, 1}
+	phaseChanging    = phase{"changing rows", 0, 1}
+	phaseMoving      = phase{"moving pages", 0, 1}
+	phaseMerging     = phase{"merging", 0, 1}
 
 	phaseFreeing = phase{"freeing pages", 0, 1}
 )

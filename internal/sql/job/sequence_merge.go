@@ -35,6 +35,8 @@ type sequenceMerge struct {
 	// pages holds the b-tree in the base of the workspace.
 	pages               bitset.BitSet
 	baseRows, finalRows []sequenceRow
+	// hasSamePages is false if the b-tree has gained or lost a page, so that apply cannot keep the freelist right.
+	hasSamePages bool
 }
 
 func readSequenceRows(connection *session.Session) (rows []sequenceRow, err error) {
@@ -46,7 +48,7 @@ func readSequenceRows(connection *session.Session) (rows []sequenceRow, err erro
 }
 
 // newSequenceMerge returns nil if the table does not exist, is large, or command may use the rows of other
-// tables than it writes. It reads no page of the table through connection.
+// tables than it writes. Otherwise it adds the pages of the table to w.unmerged.
 func newSequenceMerge(w *workspace, connection *session.Session, command *writer.Command) (*sequenceMerge, error) {
 	if slices.ContainsFunc(command.Request.Statements, func(statement query.Statement) bool { return sequenceNamePattern.MatchString(statement.SQL) }) {
 		return nil, nil
@@ -60,22 +62,42 @@ func newSequenceMerge(w *workspace, connection *session.Session, command *writer
 	if err := w.base.AddTreesTo(&m.pages, []fileformat.Reference{{Number: m.root}}); err != nil || m.pages.Count() > maxSequencePageCount {
 		return nil, err
 	}
-	return m, nil
+	w.unmerged.InPlaceUnion(&m.pages)
+	m.baseRows, err = readSequenceRows(connection)
+	return m, err
 }
 
-// readChanges follows the commit on w. It returns false if the b-tree has gained or lost a page, so that only
-// a merge by pages keeps the freelist right.
-func (m *sequenceMerge) readChanges(w *workspace, connection *session.Session) (isMergeable bool, err error) {
+// readChanges follows the commit on w.
+func (m *sequenceMerge) readChanges(w *workspace, connection *session.Session) error {
 	file, err := fileformat.Open(w)
 	if err != nil {
-		return false, err
+		return err
 	}
 	var pages bitset.BitSet
-	if err := file.AddTreesTo(&pages, []fileformat.Reference{{Number: m.root}}); err != nil || pages.SymmetricDifferenceCardinality(&m.pages) > 0 {
-		return false, err
+	if err := file.AddTreesTo(&pages, []fileformat.Reference{{Number: m.root}}); err != nil {
+		return err
 	}
+	m.hasSamePages = pages.SymmetricDifferenceCardinality(&m.pages) == 0
 	m.finalRows, err = readSequenceRows(connection)
-	return true, err
+	return err
+}
+
+// listSequenceEdits returns the statements that turn oldRows into newRows, with their rowids.
+func listSequenceEdits(oldRows, newRows []sequenceRow) (edits []string) {
+	remaining := map[int64]sequenceRow{}
+	for _, row := range oldRows {
+		remaining[row.rowid] = row
+	}
+	for _, row := range newRows {
+		if remaining[row.rowid] != row {
+			edits = append(edits, fmt.Sprintf("REPLACE INTO %s (rowid, name, seq) VALUES (%d, %s, %s)", rowid.SequenceTable, row.rowid, row.name, row.seq))
+		}
+		delete(remaining, row.rowid)
+	}
+	for _, key := range slices.Sorted(maps.Keys(remaining)) {
+		edits = append(edits, fmt.Sprintf("DELETE FROM %s WHERE rowid = %d", rowid.SequenceTable, key))
+	}
+	return edits
 }
 
 // listEdits returns the statements that turn baseRows into finalRows, and the names in the rows that they change.

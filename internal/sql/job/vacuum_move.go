@@ -137,6 +137,9 @@ func (m *pageMover) runMovingStep(pageCount int, move func() error) error {
 		return err
 	}
 	return m.runPacedStep(func(head *writer.Head) (err error) {
+		for _, watch := range head.KeyWatches() {
+			watch.IsInvalid = true
+		}
 		if head.SchemaVersion() != m.schemaVersion {
 			return errConflict
 		}

@@ -30,13 +30,15 @@ type workspace struct {
 	job     *job
 	version *pagestore.Version
 	base    *fileformat.File
-	// A reserved page is usable only if it is in freeInBase, or at least basePageCount.
+	// A reserved page is usable only if it is in freeInBase, or at least basePageCount. freeInBase is loaded on demand.
 	freeInBase    *bitset.BitSet
 	basePageCount uint32
-	limits        sqlite.Limits
-	changed       *database.PrivatePages
-	rowids        *rowid.Reservation
-	journal       *sqlite.TemporaryFile
+	// pageCount is the fictitious size of the file.
+	pageCount uint32
+	limits    sqlite.Limits
+	changed   *database.PrivatePages
+	rowids    *rowid.Reservation
+	journal   *sqlite.TemporaryFile
 	// hasFixedSize refuses further trunks. A check of the freelist would reserve pages until its next poll.
 	hasFixedSize bool
 	// isOutOfSpace says that changed could not grow. The writer can still run a DELETE, which needs no such file.
@@ -53,6 +55,8 @@ type workspace struct {
 	unlisted []uint32
 	// unstored holds the usable pages that have changed since they were last stored in the newest version.
 	unstored, stored bitset.BitSet
+	// recentReads holds the pages that were read from base, and recentWrites those that were written, since it was chosen.
+	recentReads, recentWrites bitset.BitSet
 	// unmerged holds the pages of base whose changes a merge omits.
 	unmerged bitset.BitSet
 	// needsErasure says that the workspace counts in erasureState.pendingCount.
@@ -93,18 +97,31 @@ func (j *job) openWorkspace(prepare func(*writer.Head)) (*workspace, error) {
 	if w.base, err = source.OpenFile(w.version); err != nil {
 		return w, err
 	}
-	if w.freeInBase, err = w.base.CollectFreePages(0); err != nil {
-		return w, err
-	}
 	w.rowids.SetVersion(w.version.Sequence())
 	w.limits = source.GetLimits(w.basePageCount)
-	if err := w.ensureUnlistedPages(); err != nil {
-		return w, err
+	// The size leaves room for the growth of the workspace, and for that of the newest version meanwhile.
+	const sparePageCount, maxPageCount = 1 << 22, math.MaxInt32
+	w.pageCount = uint32(min(4*(int64(w.basePageCount)+w.limits.GrowthBytes/pagestore.PageSize)+sparePageCount, maxPageCount))
+	return w, w.resetFreelist()
+}
+
+// resetFreelist gives the workspace the header of its base, with a freelist of only the unlisted pages.
+func (w *workspace) resetFreelist() error {
+	if err := w.ensureUnlistedPages(0); err != nil {
+		return err
 	}
 	header := w.base.Header
-	header.SetPageCount(w.PageCount())
-	header.SetFreelist(w.unlisted[0], w.PageCount()/2)
-	return w, w.changed.WritePage(0, header[:])
+	header.SetPageCount(w.pageCount)
+	header.SetFreelist(w.unlisted[0], w.pageCount/2)
+	return w.changed.WritePage(0, header[:])
+}
+
+// replaceBase takes over the pin of version, whose content is file.
+func (w *workspace) replaceBase(version *pagestore.Version, file *fileformat.File) {
+	w.releaseBase()
+	w.version, w.base, w.basePageCount, w.freeInBase = version, file, file.Header.GetPageCount(math.MaxUint32), nil
+	w.recentReads.ClearAll()
+	w.recentWrites.ClearAll()
 }
 
 // openSession uses the fields Poll and RecordsChangedRows of config.
@@ -131,11 +148,7 @@ func (w *workspace) openSession(config session.Config, hasJournal bool) (*sessio
 	return connection, nil
 }
 
-// PageCount leaves room for the growth of the workspace, and for that of the newest version meanwhile.
-func (w *workspace) PageCount() uint32 {
-	const sparePageCount, maxPageCount = 1 << 22, math.MaxInt32
-	return uint32(min(4*(int64(w.basePageCount)+w.limits.GrowthBytes/pagestore.PageSize)+sparePageCount, maxPageCount))
-}
+func (w *workspace) PageCount() uint32 { return w.pageCount }
 
 func (w *workspace) ReadPage(number uint32, destination []byte) error {
 	if number == w.unlisted[0] {
@@ -154,6 +167,7 @@ func (w *workspace) ReadPage(number uint32, destination []byte) error {
 		return errUnsupported
 	}
 	w.onBasePage(number)
+	w.recentReads.Set(uint(number))
 	return w.base.ReadPage(number, destination)
 }
 
@@ -164,6 +178,7 @@ func (w *workspace) WritePage(number uint32, source []byte) error {
 	} else {
 		w.onBasePage(number)
 	}
+	w.recentWrites.Set(uint(number))
 	err := w.changed.WritePage(number, source)
 	w.isOutOfSpace = w.isOutOfSpace || err != nil
 	return err
@@ -176,7 +191,7 @@ func (w *workspace) generateTrunk() error {
 	if w.hasFixedSize {
 		return errUnsupported
 	}
-	if err := w.ensureUnlistedPages(); err != nil {
+	if err := w.ensureUnlistedPages(0); err != nil {
 		return err
 	}
 	count := min(len(w.unlisted)-1, w.base.Header.GetTrunkCapacity())
@@ -185,22 +200,32 @@ func (w *workspace) generateTrunk() error {
 	return w.changed.WritePage(trunk.Number, trunk.Encode()[:])
 }
 
-// ensureUnlistedPages makes w.unlisted hold at least a trunk and its successor.
-func (w *workspace) ensureUnlistedPages() error {
-	for w.sortReservedPages(); len(w.unlisted) < 2; w.sortReservedPages() {
+// ensureUnlistedPages makes w.unlisted hold at least a trunk, its successor and extraCount further pages.
+func (w *workspace) ensureUnlistedPages(extraCount int) error {
+	for {
+		if err := w.sortReservedPages(); err != nil || len(w.unlisted) >= 2+extraCount {
+			return err
+		}
 		usableCount := w.usable.Count()
 		if int64(usableCount)*pagestore.PageSize > w.limits.GrowthBytes {
 			return w.limits.NewGrowthError()
 		}
-		pageCount := uint32(min(max((usableCount+w.unusable.Count())/4, minReservedPageCount), maxReservedPageCount))
+		missingCount := uint(max(extraCount-len(w.unlisted), 0))
+		pageCount := uint32(min(missingCount+max((usableCount+w.unusable.Count()+missingCount)/4, minReservedPageCount), maxReservedPageCount))
 		if err := w.runStep(func(head *writer.Head) error { return w.reservePages(head, pageCount) }); err != nil {
 			return err
 		}
 	}
-	if slices.Max(w.unlisted) >= w.PageCount() {
-		return errConflict
+}
+
+// takeUnlistedPages returns count usable pages for the caller's own use. resetFreelist must follow.
+func (w *workspace) takeUnlistedPages(count int) ([]uint32, error) {
+	if err := w.ensureUnlistedPages(count); err != nil {
+		return nil, err
 	}
-	return nil
+	taken := w.unlisted[:count:count]
+	w.unlisted = w.unlisted[count:]
+	return taken, nil
 }
 
 func (w *workspace) runStep(run func(*writer.Head) error) error {
@@ -219,7 +244,15 @@ func (w *workspace) reservePages(head *writer.Head, pageCount uint32) error {
 }
 
 // sortReservedPages sets aside the trunks, and the pages that were freed after w.version: they hold its data.
-func (w *workspace) sortReservedPages() {
+func (w *workspace) sortReservedPages() (err error) {
+	if w.sortedTrunkCount == len(w.reservation.Trunks) {
+		return nil
+	}
+	if w.freeInBase == nil && w.version != nil {
+		if w.freeInBase, err = w.base.CollectFreePages(0); err != nil {
+			return err
+		}
+	}
 	previousCount := len(w.unlisted)
 	for _, trunk := range w.reservation.Trunks[w.sortedTrunkCount:] {
 		w.unusable.Set(uint(trunk.Number))
@@ -233,7 +266,10 @@ func (w *workspace) sortReservedPages() {
 		}
 	}
 	w.sortedTrunkCount = len(w.reservation.Trunks)
-	slices.Sort(w.unlisted[previousCount:])
+	if slices.Sort(w.unlisted[previousCount:]); len(w.unlisted) > 0 && w.unlisted[len(w.unlisted)-1] >= w.pageCount {
+		return errConflict
+	}
+	return nil
 }
 
 // collectUnusedPages returns the reserved pages and the pages of base that the workspace does not use.

@@ -30,6 +30,9 @@ func (c *Capture) TakeKeys() (keys []byte, keyCount int) {
 	return keys, keyCount
 }
 
+// CountKeys returns the number of Keys.
+func (c *Capture) CountKeys() int { return c.keyCount }
+
 // AddKeys adds the changes that other has captured.
 func (c *Capture) AddKeys(other *Capture) {
 	c.Keys = append(c.Keys, other.Keys...)

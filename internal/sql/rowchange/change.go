@@ -36,7 +36,17 @@ type Change struct {
 	// Both rowids are 0 in a table WITHOUT ROWID.
 	OldRowid, NewRowid int64
 
-	source *sqlite.RowChange
+	source   rowSource
+	recorder *Recorder
+}
+
+// rowSource is a *sqlite.RowChange or a *storedRows.
+type rowSource interface {
+	GetDepth() int
+	GetOldValue(columnIndex int) query.Value
+	GetNewValue(columnIndex int) query.Value
+	GetKeyColumns() []sqlite.KeyColumn
+	HasGeneratedRowid() bool
 }
 
 // HasSide reports whether the row exists on side.

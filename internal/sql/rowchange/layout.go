@@ -35,6 +35,8 @@ type Layout struct {
 	Hash uint64
 
 	foreignKeys []foreignKey
+	// hasUnlockedReference says that a foreign key is missing from foreignKeys, or has a generated column.
+	hasUnlockedReference bool
 }
 
 // UniqueKey is the rowid or a unique index.
@@ -194,7 +196,10 @@ func (r *Recorder) loadForeignKeys(table *Table) error {
 		var parent *Table
 		if parent, err = r.FindTable(references[index].parent); parent != nil {
 			if err = r.loadKeys(parent); err == nil {
+				keyCount := len(layout.foreignKeys)
 				layout.addForeignKey(parent, references[index].columns, references[index].toColumns)
+				layout.hasUnlockedReference = layout.hasUnlockedReference || len(layout.foreignKeys) == keyCount ||
+					slices.ContainsFunc(layout.foreignKeys[keyCount].columns, func(column int) bool { return layout.Columns[column].IsGenerated })
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (r *Recorder) distributeChange(source *sqlite.RowChange) {
 	if table == nil || table.Name != source.Table {
 		table = r.GetTable(source.Table)
 	}
-	r.change = Change{Operation: source.Operation, Table: table, OldRowid: source.OldRowid, NewRowid: source.NewRowid, source: source}
+	r.change = Change{Operation: source.Operation, Table: table, OldRowid: source.OldRowid, NewRowid: source.NewRowid, source: source, recorder: r}
 	for _, consumer := range r.consumers {
 		consumer.RecordChange(&r.change)
 	}

@@ -183,7 +183,9 @@ func (s *Session) readHighestKeys(tables []string) (keys []int64, err error) {
 		var column string
 		if column, _, err = s.findReusableKey(tables[index]); err == nil {
 			sql := "SELECT max(" + syntax.QuoteIdentifier(column) + ") FROM main." + syntax.QuoteIdentifier(tables[index])
-			err = s.runKeyQuery(sql, func(row []query.Value) { keys = append(keys, row[0].Integer()) })
+			err = s.RunUnobserved(func() error {
+				return s.runKeyQuery(sql, func(row []query.Value) { keys = append(keys, row[0].Integer()) })
+			})
 		}
 	}
 	return keys, err

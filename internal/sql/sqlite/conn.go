@@ -112,6 +112,8 @@ type Conn struct {
 	tracker    readTracker
 	isLocked   func(arguments []query.Value) bool
 	keyColumns map[string][]KeyColumn
+	// searchObserver may be nil.
+	searchObserver SearchObserver
 	// rowidContext is the sqlite3_context that each patched program copies.
 	rowidContext string
 }

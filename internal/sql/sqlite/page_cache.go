@@ -49,6 +49,9 @@ func (c *Conn) replacePageCache(table functionTable) {
 		if c.tracker.isActive && cache == 1 {
 			c.tracker.recordPage(uint32(number) - 1)
 		}
+		if c.searchObserver != nil && cache == 1 {
+			c.searchObserver.ObservePage(uint32(number) - 1)
+		}
 		return c.pools[cache-1].fetchPage(uint32(number), createMode)
 	})
 	replaceFunction(table, "pcache1Unpin", func(cache, page, shouldDiscard int32) { c.pools[cache-1].unpinPage(page, shouldDiscard != 0) })

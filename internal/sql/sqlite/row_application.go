@@ -22,7 +22,7 @@ func (c *Conn) RunWithoutActions(run func() error) error {
 			c.memory.writeInt32(c.handle+flagsOffset, c.memory.readInt32(c.handle+flagsOffset)|enabled)
 		}
 	}()
-	return run()
+	return c.RunUnobserved(run) // Such statements find rows that are already known.
 }
 
 // HasGeneratedRowid reports whether the row is inserted with the last result of Config.ChooseRowid.

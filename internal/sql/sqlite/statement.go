@@ -81,6 +81,8 @@ type Statement struct {
 	// isInternal is set by Conn.Prepare, and isTracked between the first tracked step and Reset.
 	isInternal, isTracked bool
 	facts                 programFacts
+	// observedProgram is the address of the program that the SearchObserver has received, or 0.
+	observedProgram int32
 }
 
 // IsReadOnly reports whether the statement leaves the database unchanged.
@@ -174,6 +176,9 @@ func (s *Statement) Step() (_ []query.Value, err error) {
 	if c.tracker.isActive && !s.isTracked {
 		s.isTracked = true
 		s.recordProgram()
+	}
+	if c.searchObserver != nil {
+		s.reportSearches()
 	}
 	if code == codeRow {
 		for index := range s.row {

@@ -128,7 +128,8 @@ func TestWritesWaitForALongWriteOnlyAfterAConflictAndWithinItsBlockingTimeout(t 
 		time.Hour:       {"changed 6000", "201"},
 		time.Nanosecond: {"blocking timeout of 1ns", "101"},
 	} {
-		node, command := newJobNode(t, jobSchema), newCommand(newRequest(true, "UPDATE big SET n = n * 2"))
+		// A single statement would be repeated for the changed row, without a lock.
+		node, command := newJobNode(t, jobSchema), newCommand(newRequest(true, "UPDATE big SET n = n * 2", "SELECT 1"))
 		command.Request.BlockingTimeout = timeout
 		finish := node.startLockedWrite(&command)
 		ctx, cancel := context.WithCancel(t.Context())

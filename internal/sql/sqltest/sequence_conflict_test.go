@@ -59,7 +59,7 @@ func TestLongWriteThatSplitsSequenceTableKeepsOtherRows(t *testing.T) {
 		fmt.Fprintf(&setupSQL, "CREATE TABLE %s (id INTEGER PRIMARY KEY AUTOINCREMENT);", name)
 		fmt.Fprintf(&longSQL, "INSERT INTO %s DEFAULT VALUES;", name)
 	}
-	requireEqual(t, compareWithSerialOrder(t, setupSQL.String(), longSQL.String()+insertEntriesSQL, insertEventSQL), true)
+	requireEqual(t, compareWithSerialOrder(t, setupSQL.String(), longSQL.String()+insertEntriesSQL, insertEventSQL), false)
 }
 
 func TestLongWriteThatRenamesATableTakesItsNewSequenceRow(t *testing.T) {

@@ -41,6 +41,15 @@ func (w *PageWatch) HasWritten(number uint32) bool {
 	return w.written.Test(uint(number))
 }
 
+// TakeWrites returns the written pages, and starts again without any. HasConflict is then no longer meaningful.
+func (w *PageWatch) TakeWrites() *bitset.BitSet {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	written := w.written
+	w.written = bitset.BitSet{}
+	return &written
+}
+
 // RecordUse adds a page that the job has read or written.
 func (w *PageWatch) RecordUse(number uint32) { w.addPage(&w.used, &w.written, number) }
 

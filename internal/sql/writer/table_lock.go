@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/session"
 )
 
@@ -15,6 +16,9 @@ var ErrTableLocked = query.NewError(query.ClassOverloaded, "not executed: a long
 // TableLock makes schema changes and the writes to some tables wait, so that a long write can finish.
 // It only ensures progress: a request that has already committed one of its transactions ignores it.
 type TableLock struct {
+	// Rows may be set before Head.AddTableLock. The writes that conflict with it then wait too. It must not change.
+	Rows *rowchange.Footprint
+
 	tables  map[string]bool
 	waiters *lockWaiters
 }
