@@ -18,3 +18,13 @@ func (c *Client) ListJobs(ctx context.Context) ([]api.Job, error) {
 func (c *Client) CancelJob(ctx context.Context, jobID string) error {
 	return c.sendChange(ctx, http.MethodDelete, "/cluster/jobs?id="+url.QueryEscape(jobID), struct{}{})
 }
+
+// ResumeJob continues the paused batched statement with jobID, and does not wait for its end.
+func (c *Client) ResumeJob(ctx context.Context, jobID string) error {
+	return c.sendChange(ctx, http.MethodPost, "/cluster/jobs/resume?id="+url.QueryEscape(jobID), struct{}{})
+}
+
+// ListRetentions returns the state of each table whose rows expire.
+func (c *Client) ListRetentions(ctx context.Context) ([]api.Retention, error) {
+	return fetchDocument[[]api.Retention](ctx, c, &call{method: http.MethodGet, path: "/cluster/retention"})
+}

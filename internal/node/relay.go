@@ -24,9 +24,12 @@ type memberRelay struct {
 	handler          atomic.Pointer[service.RelayHandler]
 	broadcastHandler service.RelayHandler
 	clients          sync.Map // peerTarget to *forward.Client.
+	// readClock returns Unix time in milliseconds.
+	readClock router.PeerCall[none, int64]
 }
 
 func (r *memberRelay) registerMethods() {
+	r.registerClockMethod()
 	router.RegisterPeerMethod(r.router, methodRelay, func(ctx context.Context, origin *membership.Process, request json.RawMessage) (any, error) {
 		return r.answerMember(ctx, origin, r.handler.Load(), request)
 	})

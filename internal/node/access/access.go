@@ -70,6 +70,11 @@ func (n *Node) CancelJob(ctx context.Context, jobID string) error {
 	return n.runAudited(ctx, audit.EventCancel, func() error { return n.Jobs.CancelJob(ctx, jobID) }, "job_id", jobID)
 }
 
+// ResumeJob implements service.Jobs.
+func (n *Node) ResumeJob(ctx context.Context, jobID string) error {
+	return n.runAudited(ctx, audit.EventResume, func() error { return n.Jobs.ResumeJob(ctx, jobID) }, "job_id", jobID)
+}
+
 // CancelQuery implements service.Queries.
 func (n *Node) CancelQuery(ctx context.Context, queryID string) error {
 	return n.runAudited(ctx, audit.EventCancel, func() error { return n.Queries.CancelQuery(ctx, queryID) }, "id", queryID)

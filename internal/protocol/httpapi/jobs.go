@@ -15,6 +15,8 @@ func buildJobRoutes(jobs service.Jobs) []route {
 		{http.MethodGet, "/cluster/jobs", api.RoleMonitor, newListHandler(jobs.ListJobs)},
 		{http.MethodGet, "/cluster/jobs/ended", api.RoleMonitor, newListHandler(jobs.ListEndedJobs)},
 		{http.MethodDelete, "/cluster/jobs", api.RoleAdmin, newCancelHandler(jobs.CancelJob)},
+		{http.MethodPost, "/cluster/jobs/resume", api.RoleAdmin, newCancelHandler(jobs.ResumeJob)},
+		{http.MethodGet, "/cluster/retention", api.RoleMonitor, newListHandler(jobs.ListRetentions)},
 	}
 }
 

@@ -35,6 +35,7 @@ const (
 	EventLeadership  Event = "leadership"
 	EventSlot        Event = "slot"
 	EventCancel      Event = "cancel"
+	EventResume      Event = "resume"
 )
 
 const recordsPerSecond, recordBurst = 20, 4096

@@ -71,8 +71,8 @@ func findMoveRecord(records database.Records, id string) (m moveRecord, isValid 
 	return decodeMoveRecord(encoded)
 }
 
-// applyMoves applies moves, or appends them to the backlog.
-func (m *movedKeys) applyMoves(progress *batchedRecord, moves *rowchange.Moves) (err error) {
+// applyMoves applies moves, or appends them to the backlog. finder is nil while the statement is not running.
+func (m *movedKeys) applyMoves(progress *batchedRecord, moves *rowchange.Moves, finder *keyFinder) (err error) {
 	order, hadBacklog := m.key.newOrder(), m.hasBacklog
 	m.hasUntrackedRows = m.hasUntrackedRows || moves.OmitsReplacements(m.table)
 	var chunk []byte
@@ -85,6 +85,9 @@ func (m *movedKeys) applyMoves(progress *batchedRecord, moves *rowchange.Moves) 
 			moveCount++
 		}
 		move := rangeMove{keys, order.isBetween(keys.OldKey, progress.cursor, progress.lastKey), order.isBetween(keys.NewKey, progress.cursor, progress.lastKey)}
+		if move.isInRange && finder != nil {
+			finder.recordMove(keys.NewKey)
+		}
 		if !hadBacklog && moveCount <= maxDirectMoveCount {
 			err = m.applyMove(&move)
 		} else if chunk = appendMove(chunk, &move); len(chunk) >= backlogChunkBytes {
@@ -137,7 +140,9 @@ func (t moveTracker) ApplyMoves(head *writer.Head, records database.Records, mov
 		if err != nil || moved == nil || progress.keyColumns == droppedKeyColumns {
 			continue
 		}
-		if err := moved.applyMoves(&progress, moves); err != nil {
+		stored, _ := t.manager.keyFinders.Load(id)
+		finder, _ := stored.(*keyFinder)
+		if err := moved.applyMoves(&progress, moves, finder); err != nil {
 			return nil, err
 		}
 		previous, _ := records.FindValue(movesKeyPrefix + id)

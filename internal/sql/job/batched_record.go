@@ -94,7 +94,7 @@ func (m *Manager) executeBatched(ctx context.Context, e *epoch, command *writer.
 	if len(encoded) > maxBatchedRequestBytes {
 		return writer.Result{}, query.NewError(query.ClassLimit, "batched statement has %d bytes, the limit is %d", len(encoded), maxBatchedRequestBytes)
 	}
-	if _, err := parseBatchedStatement(&command.Request); err != nil {
+	if err := checkRowStatementSyntax(&command.Request); err != nil {
 		return writer.Result{}, err
 	}
 	var j *job
@@ -104,11 +104,16 @@ func (m *Manager) executeBatched(ctx context.Context, e *epoch, command *writer.
 		if j, err = m.findBatchedJob(e, &command.Request); j != nil || err != nil {
 			return err
 		}
+		if j, records, err = m.retryPausedJob(e, head, &command.Request); j != nil || records != nil || err != nil {
+			return err
+		}
 		var isAnswered bool
 		if records, isAnswered, err = answer.Find(head); isAnswered || err != nil {
 			return err
 		}
-		j, err = m.createBatchedJob(e, head, encoded)
+		if err = checkRepetition(e, head, &command.Request); err == nil {
+			j, err = m.createBatchedJob(e, head, encoded)
+		}
 		return err
 	})
 	if err := cmp.Or(commitError, runError); err != nil || j == nil {
@@ -126,18 +131,30 @@ func (j *job) waitForBatchedResult(ctx context.Context) (writer.Result, error) {
 	}
 }
 
-// waitForBatchedKey returns the result of the batched statement that holds key. Without such a job, which
-// may have ended or not have resumed yet, it returns the zero values after a delay.
-func (m *Manager) waitForBatchedKey(ctx context.Context, key string) (writer.Result, error) {
-	id := api.GetJobID(key)
-	if found := m.findJobs(func(j *job) bool { return j.kind == api.JobBatched && j.id == id && j.isInCurrentEpoch() }); len(found) > 0 {
-		return found[0].waitForBatchedResult(ctx)
+// waitForBatchedKey returns the result of the batched statement that holds the key of request, and resumes it if it is
+// paused. Without such a job, which may have ended or not have resumed yet, it returns the zero values after a delay.
+func (m *Manager) waitForBatchedKey(ctx context.Context, request *query.Request) (result writer.Result, _ error) {
+	id := api.GetJobID(request.IdempotencyKey)
+	e, err := m.getEpoch()
+	if err != nil {
+		return result, newContinuingError(id, errLeaderChanged)
 	}
-	timeutil.Sleep(ctx, pollInterval)
-	if _, err := m.getEpoch(); err != nil || ctx.Err() != nil {
-		return writer.Result{}, newContinuingError(id, cmp.Or(ctx.Err(), errLeaderChanged))
+	var j *job
+	report, runError, commitError := e.RunStep(func(head *writer.Head) (err error) {
+		if j, err = m.findBatchedJob(e, request); j == nil && err == nil {
+			j, result.Records, err = m.retryPausedJob(e, head, request)
+		}
+		return err
+	})
+	switch result.Index = report.Index; {
+	case commitError != nil:
+		return writer.Result{}, newContinuingError(id, errLeaderChanged)
+	case j != nil:
+		return j.waitForBatchedResult(ctx)
+	case runError == nil && result.Records == nil && !timeutil.Sleep(ctx, pollInterval):
+		return writer.Result{}, newContinuingError(id, ctx.Err())
 	}
-	return writer.Result{}, nil
+	return result, runError
 }
 
 func listBatchedRequests(records database.Records) (requests []query.Request) {
@@ -154,16 +171,23 @@ func newContinuingError(id string, cause error) error {
 		"outcome unknown: the batched statement continues as job %[1]s, which `quorate job cancel %[1]s` stops (%[2]v)", id, cause)
 }
 
+// isSameStatement compares the identities of two requests, apart from their keys.
+func isSameStatement(left, right *query.Request) bool {
+	encode := func(request *query.Request) []byte {
+		return query.AppendRequest(nil, &query.Request{Statements: query.RemoveTranslations(request.Statements)})
+	}
+	return bytes.Equal(encode(left), encode(right))
+}
+
 // findBatchedJob must run in a step.
 func (m *Manager) findBatchedJob(e *epoch, request *query.Request) (*job, error) {
 	found := m.findJobs(func(j *job) bool {
-		return j.epoch == e && j.batchedRequest != nil && j.batchedRequest.IdempotencyKey == request.IdempotencyKey
+		return j.epoch == e && j.batchedRequest != nil && !j.hasEnded.Load() && j.batchedRequest.IdempotencyKey == request.IdempotencyKey
 	})
 	if len(found) == 0 || request.IdempotencyKey == "" {
 		return nil, nil
 	}
-	repeated, original := query.RemoveTranslations(request.Statements), query.RemoveTranslations(found[0].batchedRequest.Statements)
-	if !bytes.Equal(query.AppendStatement(nil, &repeated[0]), query.AppendStatement(nil, &original[0])) {
+	if !isSameStatement(found[0].batchedRequest, request) {
 		return nil, writer.KeyReuseError{Key: found[0].batchedRequest.IdempotencyKey}
 	}
 	return found[0], nil
@@ -171,7 +195,7 @@ func (m *Manager) findBatchedJob(e *epoch, request *query.Request) (*job, error)
 
 func (m *Manager) createBatchedJob(e *epoch, head *writer.Head, encoded []byte) (*job, error) {
 	if count := len(head.JobRecords().SelectPrefix(batchedKeyPrefix)); count >= maxBatchedCount {
-		return nil, query.NewError(query.ClassOverloaded, "not executed: %d batched statements are in progress; retry after a delay", count)
+		return nil, query.NewError(query.ClassOverloaded, "not executed: %d batched statements are running or paused; retry after a delay", count)
 	}
 	record, err := decodeBatchedRecord(encoded) // The job outlives the memory of the request.
 	if err != nil {
@@ -181,7 +205,7 @@ func (m *Manager) createBatchedJob(e *epoch, head *writer.Head, encoded []byte) 
 	if _, isUsed := head.JobRecords().FindValue(batchedKeyPrefix + id); isUsed {
 		return nil, query.NewError(query.ClassOverloaded, "not executed: another batched statement has the job ID %s", id)
 	}
-	if err := setBatchedRecords(head, removeOrphanedResumptions(head.JobRecords()).WithValue(batchedKeyPrefix+id, encoded)); err != nil {
+	if err := setBatchedRecords(head, removeOrphanedRecords(head.JobRecords()).WithValue(batchedKeyPrefix+id, encoded)); err != nil {
 		return nil, err
 	}
 	return m.startBatchedJob(e, id, &batchedRun{record: record}), nil
@@ -190,19 +214,31 @@ func (m *Manager) createBatchedJob(e *epoch, head *writer.Head, encoded []byte) 
 // resumeBatchedJobs leaves a record of an unknown format to a leader that can read it.
 func (m *Manager) resumeBatchedJobs(e *epoch) {
 	for _, stored := range e.JobRecords.SelectPrefix(batchedKeyPrefix) {
-		if record, err := decodeBatchedRecord(stored.Value); err == nil {
-			m.startBatchedJob(e, stored.Key[len(batchedKeyPrefix):], &batchedRun{record: record, isResumed: true})
+		id := stored.Key[len(batchedKeyPrefix):]
+		record, err := decodeBatchedRecord(stored.Value)
+		switch pause, isPaused := findPauseRecord(e.JobRecords, id); {
+		case err != nil:
+		case isPaused:
+			e.paused.add(id, &record, pause)
+		default:
+			m.startBatchedJob(e, id, &batchedRun{record: record, isResumed: true})
 		}
 	}
 }
 
+func newBatchedStatus(id string, record *batchedRecord) api.Job {
+	status := newStatus(api.JobBatched, &record.request)
+	status.ID, status.StartedAt = id, record.startedAt
+	return status
+}
+
 func (m *Manager) startBatchedJob(e *epoch, id string, run *batchedRun) *job {
-	status := newStatus(api.JobBatched, &run.record.request)
-	status.ID, status.StartedAt = id, run.record.startedAt
-	j := m.addJob(context.Background(), e, status)
+	j := m.addJob(context.Background(), e, newBatchedStatus(id, &run.record))
 	run.job, j.batchedRequest = j, new(run.record.request)
+	m.keyFinders.Store(id, &run.finder)
 	go func() {
 		defer m.removeJob(j)
+		defer m.keyFinders.CompareAndDelete(id, &run.finder)
 		j.result, j.err = run.runToEnd()
 	}()
 	return j

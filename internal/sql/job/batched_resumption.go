@@ -21,6 +21,9 @@ const (
 	resumptionDelay = time.Second
 )
 
+var errRepeatedStops = query.NewError(query.ClassLimit,
+	"the batched statement was not resumed, because %d leaders in turn stopped at the same rows", maxResumptionCount+1)
+
 // resumptionRecord counts the epochs that have resumed a batched statement without getting past the batch in
 // which an earlier epoch ended. Batches start small in each epoch, so a committed one does not show that.
 type resumptionRecord struct {
@@ -55,7 +58,7 @@ func (r *batchedRun) countResumption() error {
 	encoded, _ := r.epoch.JobRecords.FindValue(resumptionKeyPrefix + r.id)
 	r.resumption = decodeResumptionRecord(encoded).advanceTo(r.record.visitedRowCount, minBatchRowCount)
 	if r.resumption.count >= maxResumptionCount {
-		return query.NewError(query.ClassLimit, "the batched statement was not resumed, because %d leaders in turn stopped at the same rows", r.resumption.count+1)
+		return errRepeatedStops
 	}
 	if err := r.sleep(time.Duration(r.resumption.count) * resumptionDelay); err != nil {
 		return err
@@ -64,13 +67,22 @@ func (r *batchedRun) countResumption() error {
 	return r.runStep(func(head *writer.Head) error { return head.SetJobRecords(r.addResumption(head.JobRecords())) })
 }
 
+// forgetStops precedes a wait for something else than the rows, since an epoch that ends then has not stopped at them.
+func (r *batchedRun) forgetStops() error {
+	if r.resumption.count == 0 {
+		return nil
+	}
+	r.resumption.count = 0
+	return r.runStep(func(head *writer.Head) error { return head.SetJobRecords(r.addResumption(head.JobRecords())) })
+}
+
 func (r *batchedRun) addResumption(records database.Records) database.Records {
 	return records.WithValue(resumptionKeyPrefix+r.id, r.resumption.encode())
 }
 
-// removeOrphanedResumptions removes the records of statements that a leader of an earlier release has finished.
-func removeOrphanedResumptions(records database.Records) database.Records {
-	for _, stored := range slices.Concat(records.SelectPrefix(resumptionKeyPrefix), records.SelectPrefix(movesKeyPrefix)) {
+// removeOrphanedRecords removes the records of statements that have ended, also under a leader of an earlier release.
+func removeOrphanedRecords(records database.Records) database.Records {
+	for _, stored := range slices.Concat(records.SelectPrefix(resumptionKeyPrefix), records.SelectPrefix(movesKeyPrefix), records.SelectPrefix(pauseKeyPrefix)) {
 		_, id, _ := strings.Cut(stored.Key, "/")
 		if _, isRunning := records.FindValue(batchedKeyPrefix + id); !isRunning {
 			records = records.WithValue(stored.Key, nil)

@@ -4,21 +4,19 @@ import (
 	"context"
 
 	"quorate/internal/query"
-	"quorate/internal/sql/session"
 )
 
 // PlanResumedBatch plans the first batch of sql, and then the batch with which the next leader would resume.
 func (m *Manager) PlanResumedBatch(ctx context.Context, sql string) (isLast bool, err error) {
-	run := &batchedRun{job: &job{manager: m, ctx: ctx}, rowCount: minBatchRowCount}
+	run := &batchedRun{job: &job{manager: m, ctx: ctx}}
 	run.record.request.Statements = []query.Statement{{SQL: sql}}
-	run.statement, err = parseBatchedStatement(&run.record.request)
+	run.openConnection()
+	defer run.connection.Close()
+	plan, err := run.planBatch()
 	if err != nil {
 		return false, err
 	}
-	run.connection = run.newConnection(session.ModeRead)
-	defer run.connection.Close()
-	if _, err := run.planBatch(&run.record); err != nil {
-		return false, err
-	}
-	return run.planBatch(&run.record)
+	run.record, run.isTracking, run.finder.isDisabled = plan.next, true, true
+	plan, err = run.planBatch()
+	return plan.isLast, err
 }

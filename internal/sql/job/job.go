@@ -35,6 +35,7 @@ type job struct {
 	cancel             context.CancelCauseFunc
 	stopFollowingEpoch func() bool
 	pacer              pacer
+	share              idleShare
 	// lock is the job's lock while it is in effect, and lockRequest, unless nil, holds its blocking timeout.
 	lock        *writer.TableLock
 	lockRequest *query.Request
@@ -46,6 +47,8 @@ type job struct {
 	result         writer.Result
 	err            error
 	done           chan struct{}
+	// hasEnded is set in the step that ends or pauses a batched statement.
+	hasEnded atomic.Bool
 	// isSuspended is set while a cleanup waits for the end of its suspension. Any goroutine may use it.
 	isSuspended atomic.Bool
 

@@ -3,6 +3,7 @@ package job
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"quorate/internal/query"
@@ -73,10 +74,24 @@ func (order keyOrder) isBetween(key, lower, upper []query.Value) bool {
 // keyRange is a conjunction of bounds whose rows SQLite finds with one seek.
 type keyRange []keyBound
 
+// operatorIn compares a rowid with several values.
+const operatorIn = "IN"
+
 type keyBound struct {
 	columns  tableKey
 	operator string
 	values   []query.Value
+}
+
+func (b keyBound) formatComparison(qualifier string, firstNumber int) string {
+	if b.operator != operatorIn {
+		return b.columns.formatComparison(qualifier, b.operator, firstNumber)
+	}
+	text := []byte(syntax.QuoteIdentifier(qualifier) + "." + syntax.QuoteIdentifier(b.columns[0].name) + " IN (")
+	for index := range b.values {
+		text = append(strconv.AppendInt(append(text, '$'), int64(firstNumber+index), 10), ',')
+	}
+	return string(text[:len(text)-1]) + ")"
 }
 
 // formatCondition returns r for the table named qualifier, with its values appended to a copy of parameters.
@@ -84,7 +99,7 @@ func (r keyRange) formatCondition(qualifier string, parameters []query.Value) (s
 	terms := make([]string, len(r))
 	for index, bound := range r {
 		// The planner then prefers it to any other bound.
-		terms[index] = "likelihood(" + bound.columns.formatComparison(qualifier, bound.operator, len(parameters)+1) + ", 0.00001)"
+		terms[index] = "likelihood(" + bound.formatComparison(qualifier, len(parameters)+1) + ", 0.00001)"
 		parameters = slices.Concat(parameters, bound.values)
 	}
 	return strings.Join(terms, " AND "), parameters

@@ -31,8 +31,10 @@ const (
 type Manager struct {
 	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
 	OnPhase func(api.Job)
-	// FirstSuspensionDuration and StatisticsInterval replace their defaults if they are positive. Only tests set them.
-	FirstSuspensionDuration, StatisticsInterval time.Duration
+	// These durations replace their defaults if they are positive. Only tests set them.
+	FirstSuspensionDuration, StatisticsInterval, ExpiryInterval time.Duration
+	// ReadClusterTime, if set before the writer starts, replaces the clock by which rows expire.
+	ReadClusterTime func(context.Context) (time.Time, error)
 	// CanResumeBuilds reports whether every later leader keeps the logs of index builds. It must be set before Start.
 	CanResumeBuilds func() bool
 	// StagedLease and MaxSortBytes replace their defaults if they are positive. Only tests set them.
@@ -45,7 +47,9 @@ type Manager struct {
 	runningSlots             chan struct{}
 	vacuumSlot               chan struct{}
 	startedCount, endedCount atomic.Uint64
-	statisticsKeepers        sync.WaitGroup
+	keepers                  sync.WaitGroup
+	// keyFinders holds the *keyFinder of each running batched statement by its ID.
+	keyFinders sync.Map
 
 	mutex     sync.Mutex
 	jobs      []*job // In the order of their start.
@@ -58,6 +62,8 @@ type epoch struct {
 	// isReclaiming says that a job frees the detached trees. Only steps access it.
 	isReclaiming bool
 	erasure      erasureState
+	paused       pausedJobs
+	retentions   retentionStatuses
 }
 
 // NewManager returns the Manager of target, which only Start may start.
@@ -93,6 +99,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 	}
 	m.epoch.Store(e)
 	m.startStatisticsKeeper(e)
+	m.startRetentionKeeper(e)
 }
 
 func (m *Manager) getEpoch() (*epoch, error) {
@@ -129,7 +136,7 @@ func (m *Manager) executeAttempt(ctx context.Context, command *writer.Command) (
 		if !errors.Is(err, writer.ErrKeyPending) {
 			return result, err
 		}
-		if result, err := m.waitForBatchedKey(ctx, command.Request.IdempotencyKey); err != nil || result.Records != nil {
+		if result, err := m.waitForBatchedKey(ctx, &command.Request); err != nil || result.Records != nil {
 			return result, err
 		}
 	}
@@ -241,31 +248,40 @@ func (m *Manager) findJobs(matches func(*job) bool) []*job {
 	return slices.DeleteFunc(slices.Clone(m.jobs), func(j *job) bool { return !matches(j) })
 }
 
-// ListJobs returns the jobs in the order of their start.
-func (m *Manager) ListJobs() (statuses []api.Job, err error) {
-	if _, err := m.getEpoch(); err != nil {
+// ListJobs returns the running and the paused jobs in the order of their start.
+func (m *Manager) ListJobs() ([]api.Job, error) {
+	e, err := m.getEpoch()
+	if err != nil {
 		return nil, err
 	}
+	statuses := e.paused.list()
 	for _, j := range m.findJobs((*job).isInCurrentEpoch) {
-		statuses = append(statuses, j.getStatus())
+		if !j.hasEnded.Load() || !slices.ContainsFunc(statuses, func(status api.Job) bool { return status.ID == j.id }) {
+			statuses = append(statuses, j.getStatus())
+		}
 	}
+	slices.SortStableFunc(statuses, func(left, right api.Job) int { return left.StartedAt.Compare(right.StartedAt) })
 	return statuses, nil
 }
 
 // CancelJob returns once the job with id has ended. A job that was about to commit may still do so.
 func (m *Manager) CancelJob(ctx context.Context, id string) error {
-	if _, err := m.getEpoch(); err != nil {
+	e, err := m.getEpoch()
+	if err != nil {
 		return err
 	}
 	found := m.findJobs(func(j *job) bool { return j.id == id && j.isInCurrentEpoch() })
 	if len(found) == 0 {
+		if wasPaused, err := cancelPausedJob(e, id); wasPaused || err != nil {
+			return err
+		}
 		return query.NewError(query.ClassInvalid, "no running job has the ID %q", id)
 	}
 	if found[0].kind == api.JobCleanup {
 		return query.NewError(query.ClassInvalid, "job %s frees pages and cannot be canceled", id)
 	}
 	for _, j := range found {
-		j.cancel(query.NewError(query.ClassCanceled, "statement canceled: job %s was canceled", id))
+		j.cancel(newJobCancellation(id))
 		select {
 		case <-j.done:
 		case <-ctx.Done():
@@ -275,12 +291,15 @@ func (m *Manager) CancelJob(ctx context.Context, id string) error {
 			return j.err
 		}
 	}
-	return nil
+	if found[0].kind == api.JobBatched { // It may have failed just before.
+		_, err = cancelPausedJob(e, id)
+	}
+	return err
 }
 
 // Close waits until the jobs have released their versions. The writer must have stopped.
 func (m *Manager) Close() {
-	m.statisticsKeepers.Wait()
+	m.keepers.Wait()
 	for {
 		remaining := m.findJobs(func(*job) bool { return true })
 		if len(remaining) == 0 {

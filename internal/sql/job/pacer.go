@@ -31,7 +31,7 @@ type pacer struct {
 	isUrgent bool
 
 	report                  writer.StepReport // The report of the last step.
-	latency                 time.Duration
+	latency, executionTime  time.Duration
 	stepEndTime, lastBusyAt time.Time
 	// usualLatency is the lowest averageLatency on a busy writer, so a step does not grow in an overload.
 	averageLatency, usualLatency time.Duration
@@ -43,7 +43,7 @@ func (p *pacer) recordStep(report writer.StepReport, latency time.Duration) {
 	if report.CommandCount != p.report.CommandCount {
 		p.lastBusyAt = p.stepEndTime
 	}
-	p.report, p.latency = report, latency
+	p.report, p.latency, p.executionTime = report, latency, report.ExecutionTime
 	if !p.isBusy() {
 		return
 	}
@@ -74,6 +74,15 @@ func (p *pacer) getStepPageCount() int { return int(p.getStepTime() / pageTime) 
 
 // scaleRowCount returns the size of the next step, given that of the last one.
 func (p *pacer) scaleRowCount(rowCount int) int {
-	ratio := float64(p.getStepTime()) / float64(max(p.report.ExecutionTime, 1))
+	ratio := float64(p.getStepTime()) / float64(max(p.executionTime, 1))
 	return int(float64(rowCount)*min(max(ratio, 0.25), maxGrowthFactor) + 0.5)
+}
+
+// scaleBatchSize is scaleRowCount, but keeps minBatchRowCount rows in a step that takes less than maxStepTime.
+func (p *pacer) scaleBatchSize(rowCount int) int {
+	minRowCount := rowCount
+	if p.executionTime < maxStepTime {
+		minRowCount *= 2
+	}
+	return max(p.scaleRowCount(rowCount), min(minRowCount, minBatchRowCount))
 }

@@ -282,7 +282,7 @@ func (m *rowMerge) repeatCommand(keys [][]query.Value) error {
 		return err
 	}
 	command := *m.command
-	command.Request.Statements, command.Request.Atomic = m.scope.statement.restrictToKeys(m.scope.target, keys), true
+	command.Request.Statements, command.Request.Atomic = restrictToKeys(m.scope.statement, keys), true
 	command.Environment.Seed = session.NewRequestEnvironment(m.getStatus().StartedAt).Seed
 	outcome, err := m.runObserved(&command)
 	changed := &m.connection.ChangedRows
@@ -296,9 +296,8 @@ func (m *rowMerge) repeatCommand(keys [][]query.Value) error {
 		m.changedRows.AddOther(request)
 	}
 	m.changedRows.Compact()
-	for _, result := range decodeOutcomes(outcome) {
-		m.rowCountChange += result.RowsAffected
-	}
+	rowCount, _ := countAffectedRows(outcome, nil)
+	m.rowCountChange += rowCount
 	rowsAfter, err := m.readSequenceRows(m.connection)
 	if err != nil {
 		return err

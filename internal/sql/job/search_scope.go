@@ -96,12 +96,12 @@ func (s *searchScope) analyzeCommand(a *writeAttempt, connection *session.Sessio
 	if len(a.command.Observations) > 0 || isPostgres && !s.isReadCommitted {
 		return nil
 	}
-	statement, target, err := prepareRowStatement(connection, request)
+	statement, err := prepareRowStatement(connection, request)
 	if _, isRefusal := errors.AsType[*query.Error](err); isRefusal && a.checkCanceled() == nil {
 		return nil
 	}
-	if err == nil && (statement.isDeletion() || isPostgres || !resolvesConflicts(request.Statements[0].SQL) && !resolvesConflicts(target.sql)) {
-		s.statement, s.target = statement, target
+	if err == nil && (statement.isDeletion() || isPostgres || !resolvesConflicts(request.Statements[0].SQL) && !resolvesConflicts(statement.getTarget().sql)) {
+		s.statement, s.target = statement, statement.getTarget()
 	}
 	return err
 }

@@ -37,14 +37,15 @@ type trackedTable struct {
 	analyzedRowCount int
 	// hasNewIndex says that an index, which is not partial, has no statistics.
 	hasNewIndex bool
-	// hasCompositeIndex says that such an index has several columns. Without statistics, SQLite assumes that its first
-	// column selects ten rows, which can make a join quadratic. Statistics for other tables have made reports slower.
-	hasCompositeIndex bool
+	// needsStatistics says that such an index has several columns, or that there are several. Without statistics, SQLite
+	// assumes that each first column selects ten rows, which can make a join quadratic or a search choose the worse
+	// index. Statistics for other tables have made reports slower.
+	needsStatistics bool
 }
 
 func (t *trackedTable) isStale(rowCount int) bool {
 	if t.analyzedRowCount == 0 {
-		return rowCount > 0 && t.hasCompositeIndex
+		return rowCount > 0 && t.needsStatistics
 	}
 	rowCount = max(rowCount, ddl.MinAnalyzedRowCount)
 	return t.hasNewIndex || rowCount > staleFactor*t.analyzedRowCount || t.analyzedRowCount > staleFactor*rowCount
@@ -65,7 +66,7 @@ type statisticsKeeper struct {
 
 func (m *Manager) startStatisticsKeeper(e *epoch) {
 	keeper, interval := &statisticsKeeper{manager: m, epoch: e, attemptedRowCounts: map[string]int{}}, cmp.Or(m.StatisticsInterval, statisticsInterval)
-	m.statisticsKeepers.Go(func() {
+	m.keepers.Go(func() {
 		for timeutil.Sleep(e.Context, interval) {
 			// The new statistics would make a running job start again.
 			if startedCount, endedCount := m.CountJobs(); startedCount == endedCount {
@@ -99,7 +100,7 @@ func (k *statisticsKeeper) listTables(connection *session.Session) (tables []tra
 			tables = append(tables, trackedTable{name: name, root: uint32(row[2].Integer()), analyzedRowCount: rowCounts[name]})
 		} else if !isAnalyzed[getText(row[3])] {
 			table := &tables[indexByName[name]]
-			table.hasNewIndex, table.hasCompositeIndex = true, table.hasCompositeIndex || row[4].Integer() != 0
+			table.hasNewIndex, table.needsStatistics = true, table.hasNewIndex || row[4].Integer() != 0
 		}
 		return nil
 	})

@@ -16,7 +16,9 @@ var rowidNames = []string{"rowid", "_rowid_", "oid"}
 
 // table describes an ordinary table.
 type table struct {
-	name, sql                string
+	name, sql string
+	// visibleName differs from name in a PostgreSQL database.
+	visibleName              string
 	root                     uint32 // Zero-based.
 	isWithoutRowid, isStrict bool
 	columns                  []column
@@ -46,7 +48,7 @@ func describeTable(connection *session.Session, name string) (*table, error) {
 		WHERE s.type = 'table' AND l.type = 'table' AND s.name NOT GLOB 'sqlite_*' AND s.name COLLATE NOCASE = ` + syntax.QuoteString(name)
 	err := connection.ForEachRow(sql, func(row []query.Value) error {
 		t = &table{
-			name: getText(row[0]), sql: getText(row[1]), root: uint32(row[2].Integer()),
+			name: getText(row[0]), visibleName: getText(row[0]), sql: getText(row[1]), root: uint32(row[2].Integer()),
 			isWithoutRowid: row[3].Integer() != 0, isStrict: row[4].Integer() != 0, schemaRowid: row[5].Integer(),
 		}
 		return nil

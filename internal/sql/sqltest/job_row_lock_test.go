@@ -12,7 +12,7 @@ import (
 func TestJobsWaitForRowLocks(t *testing.T) {
 	const updateSQL = "UPDATE big SET n = n * 2"
 	for name, newJobRequest := range map[string]func() *query.Request{
-		"batched":    func() *query.Request { return newBatchedRequest(updateSQL + " WHERE id < 100") },
+		"batched":    func() *query.Request { return newKeyedBatchedRequest("key", updateSQL+" WHERE id < 100") },
 		"long write": func() *query.Request { return newRequest(true, updateSQL) },
 		"on writer":  func() *query.Request { return newRequest(true, updateSQL, "PRAGMA page_count") },
 		"schema change": func() *query.Request {

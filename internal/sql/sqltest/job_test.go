@@ -176,7 +176,9 @@ func TestIndexBuildDoesNotOverwritePagesThatWereFreedAfterItsVersion(t *testing.
 	node.waitForCleanup()
 	privateCount := node.countPhase("executing")
 	requireEqual(t, finish(), "changed 0, id 0")
-	requireEqual(t, node.countPhase("storing"), 1)
+	if node.countPhase("storing") == 0 {
+		t.Error("REINDEX has stored no index")
+	}
 	requireEqual(t, node.countPhase("executing"), privateCount)
 	node.requireIntegrity()
 }

@@ -107,7 +107,7 @@ func TestLockOnARowOfAnRTreeDelaysOnlyItsWriters(t *testing.T) {
 func TestWriteThatHasStoppedWaitingDoesNotEndALongWrite(t *testing.T) {
 	const blockingTimeout = 300 * time.Millisecond
 	node := newJobNode(t, jobSchema)
-	request := newRequest(true, "UPDATE big SET n = n + 1")
+	request := newRequest(true, "CREATE TABLE copy (n); UPDATE big SET n = n + 1") // The schema change prevents a merge by rows.
 	request.BlockingTimeout = blockingTimeout
 	waiter := newRequest(true, "UPDATE big SET n = 0 WHERE id = 1")
 	waiter.Statements[0].LockTimeout = time.Millisecond

@@ -38,11 +38,3 @@ func TestStatisticsOfPostgresTablesFollowTheirSize(t *testing.T) {
 	d.MustRun("INSERT INTO simple SELECT generate_series(2, 8000)")
 	waitForStatistics("CAST(stat AS INTEGER) BETWEEN 6000 AND 10000", "1")
 }
-
-func TestPostgresStatementCannotBeBatched(t *testing.T) {
-	node := newTestNode(t, "CREATE TABLE orders (id INTEGER PRIMARY KEY); INSERT INTO orders VALUES (1)")
-	d := node.CreateDatabase("shop", createOrderSQL)
-	result := node.executeRequest(&query.Request{Statements: []query.Statement{*d.NewStatement("DELETE FROM orders")}, Batched: true})
-	requireEqual(t, result, "refused: batched statements are not supported in a PostgreSQL database")
-	requireEqual(t, node.querySQL("SELECT id FROM orders"), "1")
-}

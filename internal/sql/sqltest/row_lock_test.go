@@ -179,7 +179,7 @@ func TestEveryRowOfALargeQueryIsLockedWithinTheMemoryBudget(t *testing.T) {
 
 func TestLockTimeoutEndsTheWaitForALongWrite(t *testing.T) {
 	node := newJobNode(t, jobSchema)
-	finish := node.startLockedWrite(new(newCommand(newRequest(true, "UPDATE big SET n = n + 1"))))
+	finish := node.startLockedWrite(new(newCommand(newRequest(true, "UPDATE big SET n = n + 1", "SELECT 1")))) // One statement would need no lock.
 	blocked := newRequest(true, "UPDATE big SET n = 0 WHERE id = 1")
 	blocked.Statements[0].LockTimeout = time.Millisecond
 	requireContains(t, node.executeRequest(blocked), "lock timeout of 1ms")

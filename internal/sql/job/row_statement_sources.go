@@ -14,7 +14,7 @@ var checkFunctions = []string{"pragma_foreign_key_check", "pragma_integrity_chec
 
 // checkSources refuses a statement that reads a table that it changes, other than as its target. Each batch
 // would see the changes of the earlier ones, so "WHERE id IN (SELECT id FROM t LIMIT 100)" could match every row.
-func (s *batchedStatement) checkSources(connection *session.Session) error {
+func (s *sqliteStatement) checkSources(connection *session.Session) error {
 	changedNames, err := s.listChangedTables(connection)
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func listUnderlyingSources(connection *session.Session, name string) (names []st
 
 // listChangedTables includes the tables of triggers and foreign key actions, whose programs EXPLAIN also lists.
 // If the statement changes one virtual table, the result has all of them and their shadow tables.
-func (s *batchedStatement) listChangedTables(connection *session.Session) (names []string, err error) {
+func (s *sqliteStatement) listChangedTables(connection *session.Session) (names []string, err error) {
 	const opcodeIndex, p1Index, p2Index, virtualRootPage = 1, 2, 3, "0"
 	instructions, err := runStatement(connection, query.Statement{SQL: "EXPLAIN " + s.source.SQL, Parameters: s.source.Parameters, Names: s.source.Names})
 	if err != nil {

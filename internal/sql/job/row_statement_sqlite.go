@@ -9,31 +9,48 @@ import (
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
-	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 )
 
-// batchedStatement is an UPDATE or DELETE to which a condition can be added.
-type batchedStatement struct {
+// sqliteStatement is the rowStatement of the database quorate.
+type sqliteStatement struct {
 	source      query.Statement
 	write       syntax.Write
 	where       *syntax.Expression
 	assignments []syntax.Assignment
-	isJoin      bool
+	from        []*syntax.Source
+	target      *table
 }
 
-func newBatchingError(format string, arguments ...any) *query.Error {
-	return query.NewError(query.ClassInvalid, "cannot run in batches: "+format, arguments...)
-}
-
-func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
-	if len(request.Statements) > 0 && request.Statements[0].IsPostgres() {
-		return nil, query.NewSQLError(sqlstate.FeatureNotSupported, "batched statements are not supported in a PostgreSQL database")
+func prepareSQLiteStatement(connection *session.Session, source query.Statement) (rowStatement, error) {
+	s, err := parseSQLiteStatement(source)
+	if err != nil {
+		return nil, err
 	}
-	if len(request.Statements) != 1 || len(syntax.Split(request.Statements[0].SQL)) != 1 {
+	target, err := describeTarget(connection, s.write.Table.Name.Unquote())
+	if err != nil {
+		return nil, err
+	}
+	// The bounds of a batch are stored keys, which the translation of a typed statement would convert or refuse.
+	if source, err = connection.Translate(&source); err != nil {
+		return nil, err
+	}
+	if s, err = parseSQLiteStatement(source); err != nil {
+		return nil, err
+	}
+	s.target = target
+	if err := s.checkSources(connection); err != nil {
+		return nil, err
+	}
+	return s, s.checkAssignments(connection, target)
+}
+
+// parseSQLiteStatement does not set the target.
+func parseSQLiteStatement(source query.Statement) (*sqliteStatement, error) {
+	if len(syntax.Split(source.SQL)) != 1 {
 		return nil, newBatchingError("the request must have exactly one statement")
 	}
-	s := &batchedStatement{source: request.Statements[0]}
+	s := &sqliteStatement{source: source}
 	// The leading comments stay, because the markers of a translation are among them.
 	sql, _ := syntax.CutStatement(s.source.SQL)
 	if prefix := s.source.SQL[:syntax.FindStatementStart(s.source.SQL)]; !hasToken(prefix) {
@@ -48,7 +65,7 @@ func parseBatchedStatement(request *query.Request) (*batchedStatement, error) {
 	switch parsed := parsed.(type) {
 	case *syntax.Update:
 		s.write, s.where, s.assignments, ordering = parsed.Write, parsed.Where, parsed.Assignments, parsed.Ordering
-		s.isJoin = len(parsed.From) > 0
+		s.from = parsed.From
 	case *syntax.Delete:
 		s.write, s.where, ordering = parsed.Write, parsed.Where, parsed.Ordering
 	default:
@@ -66,7 +83,7 @@ func hasToken(text string) bool {
 }
 
 // checkAssignments refuses a statement that could move a row into another batch, also through a trigger or foreign key.
-func (s *batchedStatement) checkAssignments(connection *session.Session, target *table) (refusal error) {
+func (s *sqliteStatement) checkAssignments(connection *session.Session, target *table) (refusal error) {
 	checkColumn := func(name string) {
 		if refusal == nil && containsName(target.keyNames, name) {
 			refusal = newBatchingError("the statement or one of its triggers changes column %q, by which the rows are divided into batches", name)
@@ -89,7 +106,7 @@ func (s *batchedStatement) checkAssignments(connection *session.Session, target 
 
 // addCondition returns the statement for only the rows that satisfy condition. SQLite must find the
 // rows by condition: through an index or the statement's own WHERE, each batch would visit the rows of all.
-func (s *batchedStatement) addCondition(condition string) query.Statement {
+func (s *sqliteStatement) addCondition(condition string) query.Statement {
 	restricted, sql, source := s.source, s.source.SQL, s.write.Table
 	restricted.SQL = sql[:max(source.Name.EndOffset(), s.getQualifier().EndOffset())] + " NOT INDEXED "
 	if s.where == nil {
@@ -97,32 +114,52 @@ func (s *batchedStatement) addCondition(condition string) query.Statement {
 		return restricted
 	}
 	own := "(" + s.where.GetText(sql) + ")"
-	if !s.isJoin { // The unary plus hides it from the planner. A join needs it for the other tables.
+	if len(s.from) == 0 { // The unary plus hides it from the planner. A join needs it for the other tables.
 		own = "+" + own
 	}
 	restricted.SQL += sql[source.End:s.where.Start] + own + " AND " + condition
 	return restricted
 }
 
-func (s *batchedStatement) getQualifier() syntax.Token {
+func (s *sqliteStatement) getQualifier() syntax.Token {
 	if alias := s.write.Table.Alias; alias.Kind != syntax.KindEnd {
 		return alias
 	}
 	return s.write.Table.Name
 }
 
-// restrictToRowids returns the statement for the rows with rowids. rowidName is the table's name for the rowid.
-func (s *batchedStatement) restrictToRowids(rowidName string, rowids [][]query.Value) query.Statement {
-	literals := make([]string, len(rowids))
-	for index, rowid := range rowids {
-		literals[index] = strconv.FormatInt(rowid[0].Integer(), 10)
+func (s *sqliteStatement) getTarget() *table { return s.target }
+
+func (s *sqliteStatement) isDeletion() bool { return len(s.assignments) == 0 }
+
+func (s *sqliteStatement) restrictToNothing() query.Statement { return s.addCondition("0") }
+
+func (s *sqliteStatement) selectKeys(keys keyRange) (query.Statement, bool) {
+	if s.where == nil || strings.Contains(strings.ToLower(s.where.GetText(s.source.SQL)), "random") {
+		return query.Statement{}, false
 	}
-	name := syntax.QuoteIdentifier(s.getQualifier().Unquote()) + "." + syntax.QuoteIdentifier(rowidName)
-	return s.addCondition(name + " IN (" + strings.Join(literals, ",") + ")")
+	restricted := s
+	if keys != nil {
+		var err error
+		if restricted, err = parseSQLiteStatement(s.restrictToRange(keys)); err != nil {
+			return query.Statement{}, false
+		}
+	}
+	keyQuery, sql, write := restricted.source, restricted.source.SQL, &restricted.write
+	keyQuery.SQL, keyQuery.Analysis = sql[:write.Verb.Start]+"SELECT "+formatKeyColumns(s.target, s.getQualifier().Unquote()), query.Analysis{}
+	for _, assignment := range restricted.assignments { // They keep the numbers of the parameters.
+		nulls := "NULL" + strings.Repeat(", NULL", len(assignment.Columns)-1)
+		keyQuery.SQL += ", CASE WHEN 0 THEN (" + assignment.Value.GetText(sql) + ") IS (" + nulls + ") END"
+	}
+	if keyQuery.SQL += " FROM " + write.Table.GetText(sql); len(restricted.from) > 0 {
+		keyQuery.SQL += ", " + sql[restricted.from[0].Start:restricted.where.Start] + restricted.where.GetText(sql)
+	} else {
+		keyQuery.SQL += " WHERE " + restricted.where.GetText(sql)
+	}
+	return keyQuery, true
 }
 
-// restrictToRange returns the statement for the rows in keys.
-func (s *batchedStatement) restrictToRange(keys keyRange) query.Statement {
+func (s *sqliteStatement) restrictToRange(keys keyRange) query.Statement {
 	values, names := s.source.Parameters, slices.Clone(s.source.Names)
 	for {
 		condition, parameters := keys.formatCondition(s.getQualifier().Unquote(), values)

@@ -1,0 +1,132 @@
+package job
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/writer"
+)
+
+const (
+	// A job may occupy the writer for half of the time that other writes leave, but at least for minWriterShare of all.
+	minWriterShare = 0.05
+	// maxPauseCredit is the part of a late start that the next pauses make up for. Timers are coarser than steps.
+	maxPauseCredit = time.Millisecond
+)
+
+// idleShare spaces the steps of a job by the writer's idle time. Unlike a paced step, such a step does not wait for its
+// commit, but at most maxPipelinedStepCount are uncommitted, so the job slows down when replication does.
+type idleShare struct {
+	pending       []*sharedStep
+	nextStartTime time.Time
+	// last is the latest committed step. elapsedTime and availableTime are sums that decay with each step. The writer
+	// was idle or ran the job for the latter.
+	last                       *sharedStep
+	elapsedTime, availableTime time.Duration
+}
+
+type sharedStep struct {
+	pendingStep
+	endTime time.Time
+}
+
+func (s *idleShare) recordCommit(step *sharedStep) {
+	if s.last != nil {
+		s.elapsedTime += step.endTime.Sub(s.last.endTime) - s.elapsedTime/smoothingStepCount
+		s.availableTime += step.report.IdleTime - s.last.report.IdleTime + step.report.ExecutionTime - s.availableTime/smoothingStepCount
+	}
+	s.last = step
+}
+
+func (s *idleShare) getShare() float64 {
+	return min(max(float64(s.availableTime)/float64(max(s.elapsedTime, 1))/2, minWriterShare), 0.5)
+}
+
+// waitForSharedSteps returns once at most remainingCount steps of runSharedStep have not committed.
+func (j *job) waitForSharedSteps(remainingCount int) error {
+	for s := &j.share; len(s.pending) > 0; s.pending = s.pending[1:] {
+		step := s.pending[0]
+		select {
+		case <-step.done:
+		default:
+			if len(s.pending) <= remainingCount {
+				return nil
+			}
+		}
+		if err := step.wait(); err != nil {
+			return err
+		}
+		s.recordCommit(step)
+		executionTime := j.pacer.executionTime // It belongs to a later step.
+		j.pacer.recordStep(step.report, step.latency)
+		j.pacer.executionTime = executionTime
+	}
+	return nil
+}
+
+// runSharedStep returns the result of run as soon as that has executed. A step commits only if all earlier ones do.
+func (j *job) runSharedStep(run func(*writer.Head) error) error {
+	s := &j.share
+	if err := j.waitForSharedSteps(maxPipelinedStepCount - 1); err != nil {
+		return err
+	}
+	if !j.pacer.isBusy() || j.pacer.isUrgent || j.lock != nil {
+		s.nextStartTime = time.Now()
+	}
+	if err := j.sleep(time.Until(s.nextStartTime)); err != nil {
+		return err
+	}
+	step, executed := &sharedStep{pendingStep: pendingStep{done: make(chan struct{})}}, make(chan error, 1)
+	var startTime time.Time
+	go func() {
+		defer close(step.done)
+		submitTime := time.Now()
+		var commitError error
+		step.report, _, commitError = j.epoch.RunStep(func(head *writer.Head) error {
+			startTime = time.Now()
+			err := run(head)
+			step.endTime = time.Now()
+			executed <- err
+			return err
+		})
+		if step.latency = time.Since(submitTime); commitError != nil {
+			step.err = getEpochEnd(commitError)
+		}
+	}()
+	var runError error
+	select {
+	case runError = <-executed:
+	case <-step.done:
+		if step.err != nil {
+			return step.err
+		}
+		runError = <-executed
+	}
+	s.pending, j.pacer.executionTime = append(s.pending, step), step.endTime.Sub(startTime)
+	if earliest := startTime.Add(-maxPauseCredit); s.nextStartTime.Before(earliest) {
+		s.nextStartTime = earliest
+	}
+	s.nextStartTime = s.nextStartTime.Add(time.Duration(float64(j.pacer.executionTime) / s.getShare()))
+	return runError
+}
+
+// loadBatchPages reads from the disk the pages that the statement will change for keys, so that the writer need not.
+func (j *job) loadBatchPages(statement rowStatement, keys [][]query.Value, newCommand func([]query.Statement) *writer.Command) {
+	const maxParallelCount, minChunkKeyCount, maxChunkKeyCount = 16, 4, 64
+	if !j.manager.database.Store.AreMissesSlow() {
+		return
+	}
+	var loaders errgroup.Group
+	loaders.SetLimit(maxParallelCount)
+	for chunk := range slices.Chunk(keys, min(max(len(keys)/maxParallelCount, minChunkKeyCount), maxChunkKeyCount)) {
+		command := newCommand(restrictToKeys(statement, chunk))
+		loaders.Go(func() error {
+			j.epoch.LoadPages(j.ctx, command)
+			return nil
+		})
+	}
+	_ = loaders.Wait() // None fails.
+}

@@ -1,0 +1,216 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/api"
+	"quorate/internal/platform/timeutil"
+	"quorate/internal/query"
+	"quorate/internal/sql/database"
+	"quorate/internal/sql/session"
+	"quorate/internal/sql/writer"
+)
+
+const (
+	// expiryInterval is the time between two rounds while the expiry keeps up.
+	expiryInterval = time.Second
+	// maxRoundKeyCount limits the rows that one round deletes. Each table may have minTableKeyCount.
+	maxRoundKeyCount, minTableKeyCount = 1 << 16, 1 << 10
+	// Without a backlog, a round spreads its batches over this part of the interval.
+	spreadNumerator, spreadDenominator = 9, 10
+	// minBatchInterval keeps the batches of a slow expiry few.
+	minBatchInterval = 2 * time.Millisecond
+)
+
+// retentionKeeper deletes the expired rows of all tables, for one epoch. It works in rounds: it searches the expired
+// rows beside the writer, and deletes them in short steps that test the condition again. A deletion can be repeated, so
+// the next leader needs no state.
+type retentionKeeper struct {
+	// job is not listed, because it never ends.
+	*job
+	connection *database.Connection
+	// tables belongs to schemaVersion.
+	schemaVersion uint64
+	tables        []*expiringTable
+	// now is the time of the round.
+	now time.Time
+}
+
+// retentionStatuses is the published state of a retentionKeeper. It is safe for concurrent use.
+type retentionStatuses struct {
+	mutex    sync.Mutex
+	statuses []api.Retention
+}
+
+// ListRetentions returns the state of each table that has a retention.
+func (m *Manager) ListRetentions() ([]api.Retention, error) {
+	e, err := m.getEpoch()
+	if err != nil {
+		return nil, err
+	}
+	e.retentions.mutex.Lock()
+	defer e.retentions.mutex.Unlock()
+	return slices.Clone(e.retentions.statuses), nil
+}
+
+func (k *retentionKeeper) publishStatuses() {
+	published := &k.epoch.retentions
+	published.mutex.Lock()
+	defer published.mutex.Unlock()
+	published.statuses = published.statuses[:0]
+	for _, table := range k.tables {
+		published.statuses = append(published.statuses, table.status)
+	}
+}
+
+func (m *Manager) startRetentionKeeper(e *epoch) {
+	k := &retentionKeeper{job: &job{manager: m, epoch: e, id: "expiry", ctx: e.Context}}
+	k.rows, k.connection = e.NewRowClaim(&writer.Command{}), k.newConnection(session.ModeRead)
+	interval := cmp.Or(m.ExpiryInterval, expiryInterval)
+	m.keepers.Go(func() {
+		defer k.connection.Close()
+		// The first round waits too, so that it does not add to the work of an election.
+		for pause := interval / 4; timeutil.Sleep(e.Context, pause); {
+			startTime, hasBacklog := time.Now(), false
+			err := k.runRecovering(func() (err error) {
+				hasBacklog, err = k.runRound(interval)
+				return err
+			})
+			if pause = interval - time.Since(startTime); hasBacklog && err == nil {
+				pause = 0
+			}
+			k.reportFailure(err)
+		}
+	})
+}
+
+// reportFailure shows err, which concerns all tables, until their next search.
+func (k *retentionKeeper) reportFailure(err error) {
+	for index := 0; index < len(k.tables) && err != nil && k.isInCurrentEpoch(); index++ {
+		k.tables[index].setError(err.Error())
+	}
+	k.publishStatuses()
+}
+
+// runRound returns true if it has left expired rows to the next round because they are too many.
+func (k *retentionKeeper) runRound(interval time.Duration) (hasBacklog bool, _ error) {
+	if k.manager.database.Catalog().SchemaVersion() == k.schemaVersion && len(k.tables) == 0 {
+		return false, nil
+	}
+	startTime := time.Now()
+	if err := k.searchTables(); err != nil {
+		return false, err
+	}
+	k.publishStatuses()
+	pace := expiryPace{startTime: time.Now(), duration: interval*spreadNumerator/spreadDenominator - time.Since(startTime)}
+	for _, table := range k.tables {
+		pace.totalCount += len(table.keys)
+		if table.hasMoreKeys {
+			pace.duration = 0
+		}
+	}
+	for _, table := range k.tables {
+		deletedCount := table.status.DeletedRows
+		if err := k.deleteRows(table, &pace); err != nil {
+			return false, err
+		}
+		hasBacklog = hasBacklog || table.hasMoreKeys && table.status.DeletedRows > deletedCount
+	}
+	return hasBacklog, k.waitForSharedSteps(0) // The next search must not find these rows again.
+}
+
+func (k *retentionKeeper) searchTables() error {
+	version, err := k.manager.database.AcquireLatest()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if k.connection.Detach(); len(k.tables) == 0 {
+			k.connection.Close()
+		}
+	}()
+	if err := k.connection.Attach(version); err != nil {
+		return err
+	}
+	if err := k.refreshTables(); err != nil || len(k.tables) == 0 {
+		return err
+	}
+	if k.now, err = k.manager.readClusterTime(k.ctx); err != nil {
+		return err
+	}
+	for _, table := range k.tables {
+		table.searchRows(k, max(maxRoundKeyCount/len(k.tables), minTableKeyCount))
+		if failure := k.checkCanceled(); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func (m *Manager) readClusterTime(ctx context.Context) (time.Time, error) {
+	if m.ReadClusterTime == nil {
+		return time.Now(), nil
+	}
+	return m.ReadClusterTime(ctx)
+}
+
+// refreshTables keeps the counts of each declaration that remains.
+func (k *retentionKeeper) refreshTables() error {
+	if k.connection.State.SchemaVersion() == k.schemaVersion {
+		return nil
+	}
+	policies, err := listRetentionPolicies(k.connection.Session)
+	if err != nil {
+		return err
+	}
+	previousByName := map[string]*expiringTable{}
+	for _, table := range k.tables {
+		previousByName[table.name] = table
+	}
+	k.tables, k.schemaVersion = nil, k.connection.State.SchemaVersion()
+	for _, policy := range policies {
+		table := &expiringTable{retentionPolicy: policy, status: policy.newStatus(), rowCount: minBatchRowCount}
+		if previous := previousByName[policy.name]; previous != nil {
+			table.status.DeletedRows, table.status.Error = previous.status.DeletedRows, previous.status.Error
+		}
+		if k.tables = append(k.tables, table); policy.failure != nil {
+			table.setError("the retention is invalid: " + policy.failure.Error())
+		}
+		if policy.failure != nil && query.GetClass(policy.failure).IsRetryable() {
+			k.schemaVersion = 0
+		}
+	}
+	return nil
+}
+
+// expiryPace spreads totalCount rows evenly over duration, which may be 0.
+type expiryPace struct {
+	startTime             time.Time
+	duration              time.Duration
+	totalCount, doneCount int
+}
+
+// limitRowCount returns the size of the next batch, which is at most rowCount.
+func (p *expiryPace) limitRowCount(rowCount int) int {
+	if p.duration <= 0 {
+		return rowCount
+	}
+	dueCount := int(float64(p.totalCount)*float64(time.Since(p.startTime)+minBatchInterval)/float64(p.duration)) - p.doneCount
+	return min(rowCount, max(dueCount, minBatchRowCount))
+}
+
+func (p *expiryPace) getDelay() time.Duration {
+	return time.Until(p.startTime.Add(time.Duration(float64(p.duration) * float64(p.doneCount) / float64(p.totalCount))))
+}
+
+func (t *expiringTable) setError(message string) {
+	if message != t.status.Error && message != "" {
+		slog.Warn("expired rows are not being deleted", "database", t.database, "table", t.table, "reason", message)
+	}
+	t.status.Error = message
+}
