@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ import (
 
 // maxSpoolBytes limits the statements and the changed rows of one transaction.
 const maxSpoolBytes = 64 << 30
+
+const evictionInterval = 10 * time.Millisecond
 
 // spool holds the part of a log that exceeds the memory, in an unlinked temporary file. The log aliases a mapping of that
 // file, whose pages the kernel can evict. It implements rowchange.Spool for the record that follows the kept ones.
@@ -31,7 +34,8 @@ type spoolFile struct {
 	file       *os.File
 	mapping    []byte
 	allocation diskspace.TemporaryAllocation
-	closeOnce  sync.Once
+	// mutex guards mapping against evictPages.
+	mutex sync.Mutex
 }
 
 func newSpool(directory string) *spool {
@@ -52,16 +56,28 @@ func (f *spoolFile) open() error {
 		return errors.Join(err, file.Close())
 	}
 	f.file = file
+	time.AfterFunc(evictionInterval, f.evictPages)
 	return nil
+}
+
+// evictPages keeps what a replay has read out of the resident memory of the process, until close.
+func (f *spoolFile) evictPages() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.mapping != nil {
+		_ = unix.Madvise(f.mapping, unix.MADV_DONTNEED) // A failure costs only memory.
+		time.AfterFunc(evictionInterval, f.evictPages)
+	}
 }
 
 // close invalidates all records.
 func (f *spoolFile) close() {
-	f.closeOnce.Do(func() {
-		if f.allocation.Release(); f.file != nil {
-			_ = errors.Join(unix.Munmap(f.mapping), f.file.Close()) // Nobody needs the content.
-		}
-	})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.allocation.Release(); f.mapping != nil {
+		_ = errors.Join(unix.Munmap(f.mapping), f.file.Close()) // Nobody needs the content.
+		f.mapping = nil
+	}
 }
 
 // WriteAt implements rowchange.Spool. Its error is a *query.Error.
@@ -109,7 +125,7 @@ func (s *spool) addRecord(source []byte) ([]byte, error) {
 	return record, nil
 }
 
-// verifyRecords fails if the disk has changed a kept record. It also evicts them from the resident memory.
+// verifyRecords fails if the disk has changed a kept record. It reads faster than evictPages evicts.
 func (s *spool) verifyRecords() error {
 	const chunkBytes = 4 << 20
 	var hasher xxh3.Hasher
