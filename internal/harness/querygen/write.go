@@ -92,5 +92,5 @@ func (g *Generator) drawMerge(table, alias string, assigned column, depth int) (
 		sql += " WHEN " + []string{"MATCHED", "NOT MATCHED BY SOURCE", "NOT MATCHED"}[choice] + " AND " + pick(g, "true", g.drawCondition(columns, depth)) +
 			" THEN " + pick(g, action, action, action, "DO NOTHING")
 	}
-	return sql, append(visible, column{"merge_action()", kindText})
+	return sql, append(visible, column{`merge_action() COLLATE "C"`, kindText})
 }

@@ -12,6 +12,15 @@ import (
 // Equal reports whether two expressions compute the same value in the same way. If so, it pins their literals, since
 // other values could make them differ.
 func Equal(left, right Expr) bool {
+	if column, isColumn := left.(*ColumnRef); isColumn {
+		other, isOtherColumn := right.(*ColumnRef)
+		return isOtherColumn && column.Source == other.Source && column.Index == other.Index
+	}
+	if call, isCall := left.(*Call); isCall {
+		if other, isOtherCall := right.(*Call); !isOtherCall || call.Function.OID != other.Function.OID {
+			return false
+		}
+	}
 	var c comparison
 	return c.compareAndPin(left, right)
 }

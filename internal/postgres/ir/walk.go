@@ -88,70 +88,39 @@ type Walker struct {
 	EntersSubqueries bool
 }
 
+// traversal holds the method value of walkExpr, which would otherwise be allocated for each node.
+type traversal struct {
+	Walker
+	visit func(Expr)
+}
+
+func (w Walker) start() *traversal {
+	t := &traversal{Walker: w}
+	t.visit = t.walkExpr
+	return t
+}
+
 // WalkExpr traverses expression, which may be nil.
 func (w Walker) WalkExpr(expression Expr) {
-	if expression == nil || w.VisitExpr != nil && !w.VisitExpr(expression) {
-		return
+	switch expression.(type) {
+	case nil:
+	case *Const, *Parameter, *ColumnRef:
+		if w.VisitExpr != nil {
+			w.VisitExpr(expression)
+		}
+	default:
+		w.start().walkExpr(expression)
 	}
-	if subquery, isSubquery := expression.(*Subquery); isSubquery && w.EntersSubqueries {
-		w.WalkFrom(subquery.Source)
-	}
-	expression.visitOperands(w.WalkExpr)
 }
 
 // WalkFrom traverses item with its subqueries and views. It does not follow references to common tables.
-func (w Walker) WalkFrom(item FromItem) {
-	switch item := item.(type) {
-	case *Join:
-		w.WalkFrom(item.Left)
-		w.WalkFrom(item.Right)
-		w.WalkExpr(item.Condition)
-	case *Source:
-		if w.VisitSource != nil {
-			w.VisitSource(item)
-		}
-		if item.Query != nil {
-			w.WalkQuery(item.Query)
-		}
-		visitAll(item.Functions, w.WalkExpr)
-	}
-}
-
-func (w Walker) walkCommonTables(tables []*CommonTable) {
-	for _, table := range tables {
-		if table.Query != nil {
-			w.WalkQuery(table.Query)
-		} else {
-			w.WalkWrite(table.Write)
-		}
-	}
-}
+func (w Walker) WalkFrom(item FromItem) { w.start().walkFrom(item) }
 
 // WalkQuery traverses q. It visits a key that names a target only as that target.
-func (w Walker) WalkQuery(q *Query) {
-	w.walkCommonTables(q.With)
-	for _, row := range q.Values {
-		visitAll(row, w.WalkExpr)
-	}
-	if operation := q.SetOperation; operation != nil {
-		w.WalkQuery(operation.Left)
-		w.WalkQuery(operation.Right)
-	}
-	if s := q.Select; s != nil {
-		for _, item := range s.From {
-			w.WalkFrom(item)
-		}
-		w.WalkExpr(s.Where)
-		visitAll(s.OmitTargets(s.GroupBy), w.WalkExpr)
-		w.WalkExpr(s.Having)
-		visitAll(q.ListOutputs(), w.WalkExpr)
-	}
-	w.WalkExpr(q.Limit)
-	w.WalkExpr(q.Offset)
-	if w.VisitQuery != nil {
-		w.VisitQuery(q)
-	}
-}
+func (w Walker) WalkQuery(q *Query) { w.start().walkQuery(q) }
+
+// WalkWrite traverses write.
+func (w Walker) WalkWrite(write *Write) { w.start().walkWrite(write) }
 
 // WalkStatement traverses statement.
 func (w Walker) WalkStatement(statement *Statement) {
@@ -162,38 +131,99 @@ func (w Walker) WalkStatement(statement *Statement) {
 	}
 }
 
-// WalkWrite traverses write.
-func (w Walker) WalkWrite(write *Write) {
+func (w *traversal) walkExpr(expression Expr) {
+	if expression == nil || w.VisitExpr != nil && !w.VisitExpr(expression) {
+		return
+	}
+	if subquery, isSubquery := expression.(*Subquery); isSubquery && w.EntersSubqueries {
+		w.walkFrom(subquery.Source)
+	}
+	expression.visitOperands(w.visit)
+}
+
+func (w *traversal) walkFrom(item FromItem) {
+	switch item := item.(type) {
+	case *Join:
+		w.walkFrom(item.Left)
+		w.walkFrom(item.Right)
+		w.walkExpr(item.Condition)
+	case *Source:
+		if w.VisitSource != nil {
+			w.VisitSource(item)
+		}
+		if item.Query != nil {
+			w.walkQuery(item.Query)
+		}
+		visitAll(item.Functions, w.visit)
+	}
+}
+
+func (w *traversal) walkCommonTables(tables []*CommonTable) {
+	for _, table := range tables {
+		if table.Query != nil {
+			w.walkQuery(table.Query)
+		} else {
+			w.walkWrite(table.Write)
+		}
+	}
+}
+
+func (w *traversal) walkQuery(q *Query) {
+	w.walkCommonTables(q.With)
+	for _, row := range q.Values {
+		visitAll(row, w.visit)
+	}
+	if operation := q.SetOperation; operation != nil {
+		w.walkQuery(operation.Left)
+		w.walkQuery(operation.Right)
+	}
+	if s := q.Select; s != nil {
+		for _, item := range s.From {
+			w.walkFrom(item)
+		}
+		w.walkExpr(s.Where)
+		visitAll(s.OmitTargets(s.GroupBy), w.visit)
+		w.walkExpr(s.Having)
+		visitAll(q.ListOutputs(), w.visit)
+	}
+	w.walkExpr(q.Limit)
+	w.walkExpr(q.Offset)
+	if w.VisitQuery != nil {
+		w.VisitQuery(q)
+	}
+}
+
+func (w *traversal) walkWrite(write *Write) {
 	w.walkCommonTables(write.With)
-	w.WalkFrom(write.Target)
+	w.walkFrom(write.Target)
 	if write.Rows != nil {
-		w.WalkQuery(write.Rows)
+		w.walkQuery(write.Rows)
 	}
 	for _, item := range write.From {
-		w.WalkFrom(item)
+		w.walkFrom(item)
 	}
 	w.walkAssignments(write.Assignments)
-	w.WalkExpr(write.Where)
+	w.walkExpr(write.Where)
 	for _, action := range write.Actions {
-		w.WalkExpr(action.Condition)
+		w.walkExpr(action.Condition)
 		w.walkAssignments(action.Assignments)
 	}
 	if conflict := write.OnConflict; conflict != nil {
 		w.walkAssignments(conflict.Assignments)
-		w.WalkExpr(conflict.Where)
+		w.walkExpr(conflict.Where)
 	}
 	for _, check := range write.Checks {
-		w.WalkExpr(check.Condition)
+		w.walkExpr(check.Condition)
 	}
-	visitAll(write.Returning, w.WalkExpr)
+	visitAll(write.Returning, w.visit)
 	if w.VisitWrite != nil {
 		w.VisitWrite(write)
 	}
 }
 
-func (w Walker) walkAssignments(assignments []Assignment) {
+func (w *traversal) walkAssignments(assignments []Assignment) {
 	for _, assignment := range assignments {
-		w.WalkExpr(assignment.Value)
+		w.walkExpr(assignment.Value)
 	}
 }
 

@@ -24,7 +24,8 @@ func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrd
 		plan := &Plan{Verb: "SELECT", ReturnsRows: true, Columns: statement.GetColumns(), ParameterTypes: statement.ParameterTypes}
 		optimize.Rewrite(statement, plan.newOracle(guardValues))
 		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}
-		if write := statement.Write; write != nil {
+		if planOrderedScan(p, prefersOrder); statement.Write != nil {
+			write := statement.Write
 			plan.Verb, plan.ReturnsRows = string(write.Verb), write.Returning != nil
 			addSharedTables(p, write.With)
 			lowerPulledTables(p, write, func(w ir.Walker) { w.WalkWrite(omitWith(write)) })
@@ -35,7 +36,6 @@ func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrd
 			body.With = nil
 			lowerPulledTables(p, nil, func(w ir.Walker) { w.WalkQuery(&body) })
 			hoistCalls(p, statement.Query)
-			planOrderedScan(p, statement.Query, prefersOrder)
 			r := p.newRenderer()
 			r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
 		}

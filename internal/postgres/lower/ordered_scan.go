@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 
 	"quorate/internal/postgres/ir"
@@ -13,7 +14,10 @@ import (
 
 // orderedScan divides the terms of such a query.
 type orderedScan struct {
+	query  *ir.Query
 	source *ir.Source
+	// terms holds the conditions on source alone.
+	terms []ir.Expr
 	// bounds holds the terms that the ordered index serves, and searches those that only another index does.
 	bounds, searches []ir.Expr
 }
@@ -25,12 +29,16 @@ func findOrderedScan(q *ir.Query) *orderedScan {
 		!isBindable(q.Limit) || q.Offset != nil && !isBindable(q.Offset) {
 		return nil
 	}
-	key, usage := q.OrderBy[0].Expr, ir.GetUsage(s.Where, q.OrderBy[0].Expr)
-	if len(usage.FreeSources) != 1 || usage.IsVolatile || usage.Sources != nil {
+	key, usage := q.OrderBy[0].Expr, ir.GetUsage(q.OrderBy[0].Expr)
+	if len(usage.FreeSources) != 1 || usage.IsVolatile || usage.Sources != nil || q.GetUsage().FreeSources != nil {
 		return nil
 	}
-	scan, terms := &orderedScan{source: usage.FreeSources[0]}, ir.SplitConjunction(s.Where)
-	source := scan.source
+	source := usage.FreeSources[0]
+	terms := slices.DeleteFunc(ir.SplitConjunction(s.Where), func(term ir.Expr) bool {
+		own := ir.GetUsage(term)
+		return !slices.Equal(own.FreeSources, usage.FreeSources) || own.IsVolatile || own.Sources != nil || ir.Contains(term, isRoutineCall)
+	})
+	scan := &orderedScan{query: q, source: source, terms: terms}
 	if !source.IsTable() || source.Relation.SystemSource != "" || len(source.Columns) > len(source.Relation.Columns) || slices.Contains(ir.ListNullableSources(s.From...), source) {
 		return nil
 	}
@@ -82,24 +90,26 @@ func findOrderingIndex(source *ir.Source, key ir.Expr, fixed []ir.Expr) (best *i
 }
 
 // renderProbe returns a query that is true if searches have many matches, and the start of the ordered index enough.
-func (scan *orderedScan) renderProbe(p *planner, q *ir.Query) *Step {
-	r := p.newRenderer()
+func (scan *orderedScan) renderProbe(p *planner) *Step {
+	r, q := p.newRenderer(), scan.query
 	from, alias := placeTable(r, scan.source, false), r.placements[scan.source].alias
 	count := "(max(1, min(" + renderCount(r, limitKind, q.Limit) + ", 10000)) + min(" + renderCount(r, offsetKind, q.Offset) + ", 100000))"
 	hasManyMatches := "SELECT 1 FROM " + from + " WHERE " + renderFilter(r, slices.Concat(scan.bounds, scan.searches)) + " LIMIT 1 OFFSET 200 + 10 * " + count
 	start := "SELECT * FROM " + from + formatClause("WHERE", renderFilter(r, scan.bounds)) + " ORDER BY " + renderSortKeys(r, q.OrderBy[:1]) + " LIMIT 500 + 50 * " + count
 	r.placements[scan.source].isStored = false
-	hasEnough := "SELECT 1 FROM (" + start + ") AS " + alias + " WHERE " + renderFilter(r, ir.SplitConjunction(q.Select.Where)) + " LIMIT 1 OFFSET " + count + " - 1"
+	hasEnough := "SELECT 1 FROM (" + start + ") AS " + alias + " WHERE " + renderFilter(r, scan.terms) + " LIMIT 1 OFFSET " + count + " - 1"
 	return new(r.newStep("SELECT CASE WHEN ("+hasManyMatches+") THEN ("+hasEnough+") END", OutputNone, false))
 }
 
-// planOrderedScan adds the probe of the statement q, or else keeps SQLite from searching if prefersOrder is set.
-func planOrderedScan(p *planner, q *ir.Query, prefersOrder bool) {
-	switch scan := findOrderedScan(q); {
-	case scan == nil || p.plan.IsWrite || len(p.pendingWrites) > 0:
+// planOrderedScan adds the probe for the outermost such query, or else keeps SQLite from searching if prefersOrder is set.
+func planOrderedScan(p *planner, prefersOrder bool) {
+	var scan *orderedScan
+	ir.Walker{EntersSubqueries: true, VisitQuery: func(q *ir.Query) { scan = cmp.Or(findOrderedScan(q), scan) }}.WalkStatement(p.statement)
+	switch {
+	case scan == nil:
 	case prefersOrder:
 		p.unindexedTerms = scan.searches
 	default:
-		p.plan.probe = scan.renderProbe(p, q)
+		p.plan.probe = scan.renderProbe(p)
 	}
 }

@@ -92,7 +92,8 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 		return nil
 	}
 	sources := []*ir.Source{source}
-	joins := slices.DeleteFunc(optimize.ListComparisons(sources, terms), func(c optimize.Comparison) bool { return c.ValueSources == nil })
+	comparisons := optimize.ListComparisons(sources, terms)
+	joins := slices.DeleteFunc(slices.Clone(comparisons), func(c optimize.Comparison) bool { return c.ValueSources == nil })
 	isHelpful := isVirtual && len(from.sources) > 1
 	if len(joins) > 0 {
 		fixed := optimize.ListFixedKeys(source, terms)
@@ -103,13 +104,22 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 			return nil
 		}
 		joins = slices.DeleteFunc(joins, func(c optimize.Comparison) bool { return !c.IsEquality })
+		canBeOuterLoop := func(c optimize.Comparison) bool {
+			return !slices.Contains(from.nullable, source) && len(c.ValueSources) == 1 && slices.Contains(from.sources, c.ValueSources[0])
+		}
 		isSearchable := slices.ContainsFunc(joins, func(c optimize.Comparison) bool {
-			canBeOuterLoop := !slices.Contains(from.nullable, source) && len(c.ValueSources) == 1 && slices.Contains(from.sources, c.ValueSources[0])
-			return isPlainKey(r, c.Key) || canBeOuterLoop && (isPlainKey(r, c.Value) || optimize.IsIndexKey(c.ValueSources[0], c.Value, nil))
+			return isPlainKey(r, c.Key) || canBeOuterLoop(c) && (isPlainKey(r, c.Value) || optimize.IsIndexKey(c.ValueSources[0], c.Value, nil))
 		})
 		// SQLite might index only the plain ones.
 		hasMixedKeys := slices.ContainsFunc(joins, func(c optimize.Comparison) bool { return isPlainKey(r, c.Key) }) && listComputedKeys(sources, terms) != nil
-		isHelpful = isHelpful || len(joins) > 0 && (needsCorrelatedIndex || isVirtual || !isSearchable || hasMixedKeys)
+		// For each row of the other side, SQLite would search an index for the constants, however many rows they match.
+		repeatsSearch := slices.ContainsFunc(comparisons, func(c optimize.Comparison) bool {
+			return c.ValueSources == nil && optimize.IsIndexKey(source, c.Key, fixed)
+		}) &&
+			!slices.ContainsFunc(joins, func(c optimize.Comparison) bool {
+				return canBeOuterLoop(c) && optimize.IsIndexKey(c.ValueSources[0], c.Value, nil)
+			})
+		isHelpful = isHelpful || len(joins) > 0 && (needsCorrelatedIndex || isVirtual || !isSearchable || hasMixedKeys || repeatsSearch)
 	}
 	if !isHelpful || ir.GetUsage(source.Functions...).FreeSources != nil || source.Query != nil && source.Query.GetUsage().FreeSources != nil {
 		return nil

@@ -44,7 +44,7 @@ func listCommonJoinTerms(alternatives []ir.Expr) []ir.Expr {
 }
 
 // newComparison compares two values of a type that SQLite compares natively.
-func newComparison(name string, left, right ir.Expr) ir.Expr {
+func newComparison(name string, left, right ir.Expr) *ir.Call {
 	operators, valueType := builtin.FindOperators(name), left.GetType().Type
 	operator := operators[slices.IndexFunc(operators, func(o *builtin.Operator) bool { return o.Left == valueType && o.Right == valueType })]
 	return &ir.Call{Typed: ir.NewTyped(types.Bool), Function: operator.Function, Operator: operator, Arguments: []ir.Expr{left, right}}
@@ -81,10 +81,27 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 		return append(terms, newComparison(dateBoundOperators[name], narrow, castTime(wide, types.Date)))
 	}
 	// The comparison itself accepts a date beyond the range of timestamps, so a stored date is cast only for a join.
-	if name == "=" || ir.AsColumn(wide) != nil && ir.AsColumn(narrow) == nil {
+	if name == "=" || ir.AsColumn(wide) != nil && (ir.AsColumn(narrow) == nil || isIndexKeyAnywhere(ir.AsColumn(wide))) {
 		return []ir.Expr{newComparison(name, castTime(narrow, wide.GetType().Type), wide)}
 	}
 	return terms
+}
+
+// unifyTimeTypes returns a comparison of two different time types as a native one, and any other call as it is.
+func unifyTimeTypes(call *ir.Call) *ir.Call {
+	if call.Operator == nil || call.Function.Native != "" || call.Operator.Name != "=" && call.Operator.Name != "<>" {
+		return call
+	}
+	left, right := call.Arguments[0], call.Arguments[1]
+	switch leftRank, rightRank := slices.Index(timeTypes, left.GetType().Type), slices.Index(timeTypes, right.GetType().Type); {
+	case leftRank < 0 || rightRank < 0:
+		return call
+	case leftRank < rightRank:
+		left = castTime(left, timeTypes[rightRank])
+	default:
+		right = castTime(right, timeTypes[leftRank])
+	}
+	return newComparison(call.Operator.Name, left, right)
 }
 
 // isIndexKeyAnywhere reports whether column is a key of an index, in any position.

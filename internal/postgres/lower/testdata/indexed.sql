@@ -74,3 +74,6 @@ SELECT * FROM a WHERE id = 7 AND id IN (SELECT a_id FROM b WHERE k > 0);
 SELECT * FROM jobs WHERE state = 'done' ORDER BY id DESC LIMIT 3;
 SELECT * FROM jobs WHERE state = 'failed' ORDER BY id DESC LIMIT 3;
 SELECT * FROM jobs WHERE state IN ('done', 'new') AND queued > -1000 ORDER BY queued LIMIT 3;
+SELECT * FROM (SELECT * FROM jobs WHERE state = 'done' ORDER BY id DESC LIMIT 3) j LEFT JOIN b ON b.a_id = j.id;
+UPDATE jobs SET priority = 0 WHERE id = (SELECT id FROM jobs WHERE state = 'done' ORDER BY id LIMIT 1);
+SELECT * FROM a JOIN keyed ON keyed.seen BETWEEN a.d AND a.d + 1 WHERE a.id = 7;

@@ -81,3 +81,6 @@ SELECT count(*) FROM a x JOIN a y ON x.j / 100 = y.j / 100 AND x.k = y.k + 2;
 SELECT count(*) FROM a LEFT JOIN keyed ON keyed.rank = a.k;
 SELECT id, (SELECT count(*) FROM b WHERE b.k > a.k) FROM a ORDER BY k DESC LIMIT 3;
 MERGE INTO b USING a ON a.k = b.k WHEN MATCHED THEN UPDATE SET n = a.n WHEN NOT MATCHED BY SOURCE THEN DELETE;
+SELECT count(*) FROM a WHERE ts IN (SELECT d FROM b);
+SELECT count(*) FROM a LEFT JOIN jobs ON state = 'done' AND queued + 0 = a.k;
+SELECT count(*) FROM a LEFT JOIN keyed ON day > '2000-01-01' AND state = a.t;
