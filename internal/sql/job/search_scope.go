@@ -88,8 +88,8 @@ func (s *searchScope) analyzeCommand(a *writeAttempt, connection *session.Sessio
 	isPostgres := request.Statements[0].IsPostgres()
 	if !isPostgres {
 		s.commandNames, s.readTableCount = a.schema.newNameSet(), -1
-		for index := range request.Statements {
-			s.commandNames.addNames(request.Statements[index].SQL, false)
+		for sql := range listExecutedSQL(a.command) {
+			s.commandNames.addNames(sql, false)
 		}
 	}
 	// Nothing shows which tables the triggers and functions of a PostgreSQL database read.

@@ -2,8 +2,8 @@ package job
 
 import (
 	"fmt"
+	"iter"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -20,8 +20,34 @@ import (
 // maxSequencePageCount limits what the final step reads to merge rowid.SequenceTable by rows.
 const maxSequencePageCount = 64
 
-// sequenceNamePattern finds every use by a client's SQL. The authorizer does not report "INSERT ... SELECT *".
-var sequenceNamePattern = regexp.MustCompile("(?i)" + rowid.SequenceTable)
+// namesSequenceTable finds every use by a client's SQL. The authorizer does not report "INSERT ... SELECT *".
+func namesSequenceTable(sql string) bool {
+	prefix, suffix, _ := strings.Cut(rowid.SequenceTable, "_")
+	for start := 0; ; {
+		index := strings.IndexByte(sql[start:], '_')
+		if index < 0 {
+			return false
+		}
+		index, start = start+index, start+index+1
+		if index >= len(prefix) && len(sql)-start >= len(suffix) && strings.EqualFold(sql[index-len(prefix):start+len(suffix)], rowid.SequenceTable) {
+			return true
+		}
+	}
+}
+
+// listExecutedSQL yields the statements of command in SQLite's dialect, except those whose rows are applied instead.
+func listExecutedSQL(command *writer.Command) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range command.Request.Statements {
+			statement := &command.Request.Statements[index]
+			isApplied := index < len(command.Observations) &&
+				(command.Observations[index].Repetition == writer.RepeatChanges || command.Observations[index].Repetition == writer.RepeatInsertion)
+			if !isApplied && !statement.IsPostgres() && !yield(statement.SQL) {
+				return
+			}
+		}
+	}
+}
 
 // sequenceRow is a row of rowid.SequenceTable, with its values as SQL literals.
 type sequenceRow struct {
@@ -50,8 +76,10 @@ func readSequenceRows(connection *session.Session) (rows []sequenceRow, err erro
 // newSequenceMerge returns nil if the table does not exist, is large, or command may use the rows of other
 // tables than it writes. Otherwise it adds the pages of the table to w.unmerged.
 func newSequenceMerge(w *workspace, connection *session.Session, command *writer.Command) (*sequenceMerge, error) {
-	if slices.ContainsFunc(command.Request.Statements, func(statement query.Statement) bool { return sequenceNamePattern.MatchString(statement.SQL) }) {
-		return nil, nil
+	for sql := range listExecutedSQL(command) {
+		if namesSequenceTable(sql) {
+			return nil, nil
+		}
 	}
 	root, err := connection.QueryInteger(fmt.Sprintf(`SELECT rootpage - 1 FROM sqlite_schema WHERE name = '%[1]s' AND NOT EXISTS
 		(SELECT 1 FROM sqlite_schema WHERE name <> '%[1]s' AND instr(lower(sql), '%[1]s'))`, rowid.SequenceTable))

@@ -55,7 +55,7 @@ func (r *statementRunner) takeOutcome(unit *writeUnit, failure *query.Error) (Ou
 		if isRestartRequest(failure) || isTransient(failure) {
 			return Outcome{}, failure
 		}
-		unit.outcome = query.Outcome{Error: failure, IsCommitFailure: unit.isCommitting}
+		unit.setFailure(failure)
 	}
 	r.recorder.recordOutcome(unit.outcome)
 	return Outcome{Records: r.recorder.cloneRecords(), Failure: failure}, nil
