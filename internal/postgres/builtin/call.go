@@ -8,6 +8,7 @@ import (
 	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/jsonpath"
 	"quorate/internal/postgres/template"
+	"quorate/internal/postgres/textsearch"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -48,6 +49,7 @@ type Call struct {
 	// These arguments are usually the same in every row.
 	lastZone           lastArgument[offsetRule]
 	lastPath           lastArgument[*jsonpath.Path]
+	lastSearchQuery    lastArgument[*textsearch.Query]
 	lastTimeTemplate   lastArgument[template.TimeTemplate]
 	lastNumberTemplate lastArgument[*template.NumberTemplate]
 }

@@ -48,6 +48,9 @@ func (t *table) addComparisons() {
 		if !isComparison || !isSupported || getEncodingFamily(operator.Left) != getEncodingFamily(operator.Right) {
 			continue
 		}
+		if operator.Left == types.SearchQuery { // PostgreSQL ignores weights, and orders by checksums.
+			continue
+		}
 		if operator.Left == types.OIDVector && holds[0] != holds[2] { // Unlike arrays, these are ordered by their length first.
 			continue
 		}

@@ -119,7 +119,7 @@ func (t *table) classifyMemoryUse() {
 		}
 	}
 	for _, f := range t.matchFunctions("arraycontains arraycontained arrayoverlap array_reverse array_sort array_shuffle array_sample array_positions " +
-		"width_bucket(anycompatible,anycompatiblearray) json_object jsonb_object jsonb_set jsonb_insert jsonb_delete information_schema._pg_expandarray") {
+		"width_bucket(anycompatible,anycompatiblearray) array_to_tsvector ts_delete(tsvector,_text) setweight json_object jsonb_object jsonb_set jsonb_insert jsonb_delete information_schema._pg_expandarray") {
 		f.memoryUse = decodesElements
 	}
 	for _, f := range append(t.matchFunctions("jsonb_object_field jsonb_array_element jsonb_extract_path substr left right split_part md5 jsonb_typeof"),

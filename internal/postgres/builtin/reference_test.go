@@ -138,6 +138,9 @@ func (r *reference) compareFormats(t *testing.T, valueType *types.Type, input st
 	if r.compare(t, description, formatValues(expectedText, expectedError), formatValues([][]byte{text}, err)); err != nil || expectedError != nil || strings.Contains(strings.ToLower(input), "-nan") {
 		return
 	}
+	if valueType == types.Regconfig { // Its OIDs differ between installations.
+		return
+	}
 	binary, err := valueType.AppendBinary(c, []byte{}, value)
 	r.compare(t, description+" in binary", formatValues(r.query(sql, [][]byte{[]byte(input)}, 1)), formatValues([][]byte{binary}, err))
 	if valueType == types.JSONPath { // It is stored as it was written, and its format can lack parentheses.
@@ -191,7 +194,11 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 		if text == "" || r.random.IntN(3) > 0 {
 			text = candidates[r.random.IntN(len(candidates))]
 		}
-		if t == types.JSONPath {
+		if f.Name == "to_tsquery" && t == types.Text {
+			text = generateSearchQuery(r.random, "the;a;ships;Port:*;'bill of lading':A;north-east;1.5;','", 3)
+		} else if slices.Contains(ConfiguredFunctions[:], f.Name) && t == types.Text {
+			text = generateText(r.random, documentParts)
+		} else if t == types.JSONPath || (t == types.SearchQuery || t == types.SearchVector) && r.random.IntN(4) > 0 {
 			text = generateSample(r.random, t)
 		} else if strings.HasPrefix(f.Name, "jsonb_path") && index == 2 && r.random.IntN(10) > 0 {
 			text = `{"a": "a"}`

@@ -53,8 +53,11 @@ var samples = map[string]string{
 	"hstore":         `|a=>1|a=>2, b=>NULL| "a" => "NULL" , ab=>"q\"\\",|b=>x,a=>1,b=>y|""=>""|a\ b=>c\,d|a=>|a=1|=>1|a=>1 b=>2|a=>,|"a=>1|a=>=1|a=>1,,b=>2|a=>nu\ll|b=>null,c=>0`,
 	"jsonpath": `$|strict $.a|lax $."b"[last]|$.* ? (@ > 1 && !(@ == "a"))|$.**{1 to last}|(1 + 2) * -$[0 to 1, 3]|$.a.type()|$a|1.e1|.5|0x1F|1.a|00|"\u0041\x42\n"|$ /* c */ .a|` +
 		`$ like_regex "a" flag "qi"|$ like_regex "(" |$ starts with "a"|(($ == 1)) is unknown|exists($.a)|@|last|$.decimal(5, -1)|$.|$ ? (1)|$[|1 == 1 == 1|$.a b|`,
-	"money":      "0|1|-1|$1,234.56|($5.005)|0.994| - $ 12.3 |5-|$|1.2.3|1,2,.3,4|92233720368547758.07|-92233720368547758.08|92233720368547758.08|1000000|x|1.00$)",
-	"macaddr":    "08:00:2b:01:02:03|08-00-2B-01-02-ff|08002b:010203|08002b-010203|0800.2b01.0203|0800-2b01-0203| 08002b010203 |08:00:2b|mac",
+	"money":     "0|1|-1|$1,234.56|($5.005)|0.994| - $ 12.3 |5-|$|1.2.3|1,2,.3,4|92233720368547758.07|-92233720368547758.08|92233720368547758.08|1000000|x|1.00$)",
+	"macaddr":   "08:00:2b:01:02:03|08-00-2B-01-02-ff|08002b:010203|08002b-010203|0800.2b01.0203|0800-2b01-0203| 08002b010203 |08:00:2b|mac",
+	"regconfig": "english|simple|pg_catalog.ENGLISH", "_float4": "{0.2,0.3,0.7,0.9}|{-1,0,1,0.5,9}|{0.1,0.2,0.3,2}|{1}|{1,1,1,NULL}",
+	"tsvector":   `|a b|a:1 b:2 c:3|a:1A,3 ab:2B,4c b:5,200|'a b':2 'it''s' c\ d|b:3,1,3A a b:2|a:0|a:|a:1x|'a|''|a:99999 b:16383A|'a'b :c|a\`,
+	"tsquery":    `|a|a & b|!a <-> (b & c)|a:*AB <2> 'b c'|a <-> (b <-> c)|!(a&b)|!!a|a &|a b|(a|a <16385> b|a <0> a|''|a:|:a|a <-|a)`,
 	"int2vector": "1|1 2 3", "oidvector": "23|23 25",
 }
 
@@ -151,6 +154,10 @@ func generateSample(random *rand.Rand, t *types.Type) string {
 		return sign + strconv.FormatFloat(random.Float64()*math.Pow10(random.IntN(30)-8), 'g', 1+random.IntN(17), 64)
 	case types.Date, types.Timestamp, types.Timestamptz:
 		return fmt.Sprintf("%d-%02d-%02d %02d:%02d:%02d.%s", 1890+random.IntN(170), 1+random.IntN(12), 1+random.IntN(28), random.IntN(24), random.IntN(60), random.IntN(60), generateDigits(6))
+	case types.SearchQuery:
+		return generateSearchQuery(random, "a;b;c;ab;a:*;b:A;a:*BD", 3)
+	case types.SearchVector:
+		return generateText(random, "a:1 ;a:3A ;ab:2B,4 ;b:2 ;b:4A,6 ;c:3 ;c:5C,150 ;a:4 ;ab:5 ;c ")
 	case types.JSONPath:
 		return []string{"", "strict "}[random.IntN(2)] + generatePath(random, []string{"$", "PREDICATE"}[random.IntN(4)/3], "$", 2)
 	case types.Interval:
@@ -224,4 +231,23 @@ func generatePath(random *rand.Rand, start, current string, depth int) string {
 		}
 	}
 	return path
+}
+
+// generateText joins random items of a list with the separator ";".
+func generateText(random *rand.Rand, list string) (text string) {
+	items := strings.Split(list, ";")
+	for range 1 + random.IntN(12) {
+		text += strings.ReplaceAll(items[random.IntN(len(items))], "SEMICOLON", ";")
+	}
+	return text
+}
+
+const documentParts = `a;b;the;or;Ships;invoicing;größe;é;e;x;com;1;23; ; ; ; ;-;-;.;.;/;@;_;:;://;~;+;&;#;SEMICOLON;<;>;";';<b>;</a>;<a href="x">;<!--;-->;<script>;</script>;(;!;,`
+
+func generateSearchQuery(random *rand.Rand, operands string, depth int) string {
+	if items := strings.Split(operands, ";"); depth == 0 || random.IntN(4) == 0 {
+		return []string{"", "", "", "!"}[random.IntN(4)] + items[random.IntN(len(items))]
+	}
+	text := generateSearchQuery(random, operands, depth-1) + []string{" & ", " | ", " <-> ", " <-> ", " <2> "}[random.IntN(5)] + generateSearchQuery(random, operands, depth-1)
+	return []string{text, "(" + text + ")", "(" + text + ")", "!(" + text + ")"}[random.IntN(4)]
 }

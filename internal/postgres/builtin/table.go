@@ -256,6 +256,7 @@ func (t *table) implementAll() {
 	t.addDegreeFunctions()
 	t.addPasswordFunctions()
 	t.addTextConversions()
+	t.addTextSearch()
 	t.addJSONPaths()
 	t.addRangeFunctions()
 	t.addHstoreFunctions()

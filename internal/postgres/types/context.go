@@ -55,6 +55,23 @@ type Context struct {
 	TransactionTime, StatementTime int64
 	// Catalog may be nil if no type NeedsCatalog.
 	Catalog Catalog
+	// CheckDomain fails if value violates a constraint of a domain. It is nil outside of a statement.
+	CheckDomain func(domain OID, value Value) error
+}
+
+// ConvertToDomain applies the modifier and the constraints of t to value, which may be NULL, if t is a domain.
+func (c *Context) ConvertToDomain(t *Type, value Value) (_ Value, err error) {
+	switch {
+	case t.Base == nil:
+		return value, nil
+	case c.CheckDomain == nil:
+		return Value{}, query.NewSQLError(sqlstate.FeatureNotSupported, "the constraints of domain %s cannot run outside of a statement", t)
+	case value.Kind() != query.KindNull:
+		if value, err = t.Base.ApplyModifier(value, t.BaseModifier, false); err != nil {
+			return Value{}, err
+		}
+	}
+	return value, c.CheckDomain(t.OID, value)
 }
 
 // FindType returns the built-in or user-defined type with the given OID.

@@ -84,6 +84,8 @@ func listStoredEncodings() []encodingTest {
 		{Hstore, `"a"=>"1", "b"=>NULL`, "text \x07\x0b\x02\x01a\x02\x011\x02\x01b\x01\x00"},
 		{Money, "-$1,234.50", "integer -123450"},
 		{MACAddress, "08:00:2b:01:02:03", "blob \x08\x00\x2b\x01\x02\x03"},
+		{SearchVector, "'a':1A 'b'", "blob \x00\x00\x00\x0f\x00\x00\x00\x02\x00a\x00\xff\xfe\xff\xf8\x01b\x00"},
+		{SearchQuery, "'a':*A <2> !'b'", "blob \x00\x00\x00\x04\x02\x04\x00\x02\x02\x01\x01\x00\x00b\x00\x01\x08\x01a\x00"},
 		{testEnum, "sent", "real 1.5"},
 		{testComposite, "(7,)", "text \x01\x80\x5c\x03\x02id\x01\x0e\x01\x82\x90\x35\x03\x05price\x00"},
 	}
@@ -138,7 +140,8 @@ func FuzzFormats(f *testing.F) {
 		require.NoError(t, err)
 		// As in PostgreSQL, the text of the least count of microseconds is out of range.
 		parsed, err := valueType.ParseText(c, text)
-		if isExtreme := bytes.Contains(text, []byte("2562047788")); !isExtreme && (err != nil || !bytes.Equal(AppendPacked(nil, parsed), AppendPacked(nil, value))) {
+		// The text of a tsquery omits the parentheses around an associative operator.
+		if isExtreme := bytes.Contains(text, []byte("2562047788")) || valueType == SearchQuery && err == nil; !isExtreme && (err != nil || !bytes.Equal(AppendPacked(nil, parsed), AppendPacked(nil, value))) {
 			t.Fatalf("%s %q changes in the text format %q: %v", valueType.Name, input, text, err)
 		}
 	})

@@ -54,6 +54,8 @@ var (
 	Void         = declareType(2278)
 	Trigger      = declareType(2279)
 	UUID         = declareType(2950)
+	SearchVector = declareType(3614)
+	SearchQuery  = declareType(3615)
 	Regconfig    = declareType(3734)
 	JSONB        = declareType(3802)
 	JSONPath     = declareType(4072)

@@ -95,6 +95,9 @@ func implementTypes() {
 			implement(referenceCodec, query.KindInteger, CollationBinary, t)
 		}
 	}
+	implement(configurationCodec, query.KindInteger, CollationBinary, Regconfig)
+	implement(searchVectorCodec, query.KindBlob, CollationBinary, SearchVector)
+	implement(searchQueryCodec, query.KindBlob, CollationBinary, SearchQuery)
 }
 
 // FindByOID returns the built-in type or the type of an extension with the given OID, or nil.

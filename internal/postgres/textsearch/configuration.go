@@ -1,0 +1,85 @@
+package textsearch
+
+import (
+	"strings"
+
+	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
+)
+
+// Configuration is a value of type regconfig. The OIDs are stored.
+type Configuration uint32
+
+// The configurations.
+const (
+	Simple  Configuration = 3748
+	English Configuration = 13283
+)
+
+// String returns "" for an unknown OID.
+func (c Configuration) String() string {
+	return map[Configuration]string{Simple: "simple", English: "english"}[c]
+}
+
+// FindConfiguration takes a name in lower case.
+func FindConfiguration(name string) (Configuration, error) {
+	for _, c := range [...]Configuration{Simple, English} {
+		if strings.TrimPrefix(name, "pg_catalog.") == c.String() {
+			return c, nil
+		}
+	}
+	return 0, query.NewSQLError(sqlstate.FeatureNotSupported, `text search configuration "%.100s" is not supported`, name).WithHint(`Use "simple" or "english".`)
+}
+
+// Analyzer converts texts to lexemes.
+type Analyzer struct {
+	Configuration
+	// Poll returns an error if the work must end.
+	Poll func() error
+}
+
+// visitLexemes passes each lexeme of text with its position, counted from 1. Stop words only take a position.
+func (a Analyzer) visitLexemes(text string, visit func(lexeme string, position int)) error {
+	const maxStemmedBytes = 1000
+	positionCount := 0
+	t := tokenizer{text: text, poll: a.Poll, visit: func(token string, isWord bool) {
+		if len(token) > maxLexemeBytes {
+			return
+		}
+		positionCount++
+		lexeme := strings.Map(func(character rune) rune {
+			if character >= 'A' && character <= 'Z' {
+				return character + 'a' - 'A'
+			}
+			return character
+		}, token)
+		if isWord && a.Configuration == English && len(lexeme) <= maxStemmedBytes {
+			if _, isStopWord := englishStopWords[lexeme]; isStopWord {
+				return
+			}
+			lexeme = stemEnglish(lexeme)
+		}
+		visit(lexeme, min(positionCount, maxPosition))
+	}}
+	return t.run()
+}
+
+// BuildVector implements to_tsvector.
+func (a Analyzer) BuildVector(text string) (Vector, error) {
+	var vector Vector
+	indexes, byteCount := map[string]int{}, 0
+	err := a.visitLexemes(text, func(lexeme string, position int) {
+		index, exists := indexes[lexeme]
+		if !exists {
+			if byteCount > maxVectorBytes { // Encode refuses it.
+				return
+			}
+			index, byteCount = len(vector), byteCount+len(lexeme)
+			indexes[lexeme], vector = index, append(vector, Entry{Lexeme: lexeme})
+		}
+		if entry := &vector[index]; len(entry.Positions) < maxPositionCount-1 {
+			entry.Positions = append(entry.Positions, NewPosition(position, 0))
+		}
+	})
+	return vector.Normalize(), err
+}
