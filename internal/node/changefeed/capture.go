@@ -55,7 +55,7 @@ func (c *capture) isLeaderWithPeers(memberCount int) bool {
 
 // NeedsChangesets implements statemachine.Observer.
 func (c *capture) NeedsChangesets(records database.Records) bool {
-	return len(records.SelectPrefix(slotPrefix)) > 0 && (c.service.streamCount.Load() > 0 || !c.isLeaderWithPeers(minMemberCountWithoutLeader))
+	return len(records.SelectPrefix(database.SlotPrefix)) > 0 && (c.service.streamCount.Load() > 0 || !c.isLeaderWithPeers(minMemberCountWithoutLeader))
 }
 
 // IsBehind implements statemachine.Observer. A follower that waits delays no commit. A leader skips steps instead, unless it is alone.

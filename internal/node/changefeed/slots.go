@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"regexp"
@@ -20,8 +19,6 @@ import (
 )
 
 const (
-	// The record of a slot has the key slotPrefix + name, and holds a change.Slot as JSON.
-	slotPrefix = "slot/"
 	// These limits keep the slots within a third of database.MaxRecordBytes.
 	maxSlotCount, maxSlotBytes = 64, 16 << 10
 )
@@ -36,26 +33,15 @@ type slotCache struct {
 }
 
 func (c *slotCache) decodeSlots(records database.Records) []change.Slot {
-	records = records.SelectPrefix(slotPrefix)
+	records = records.SelectPrefix(database.SlotPrefix)
 	if !slices.EqualFunc(records, c.records, func(left, right database.Record) bool { return bytes.Equal(left.Value, right.Value) }) {
-		c.records, c.slots = records, decodeSlots(records)
+		c.records, c.slots = records, records.ListSlots()
 	}
 	return c.slots
 }
 
-func decodeSlots(records database.Records) (slots []change.Slot) {
-	for _, record := range records.SelectPrefix(slotPrefix) {
-		var slot change.Slot
-		if err := json.Unmarshal(record.Value, &slot); err != nil {
-			panic(fmt.Sprintf("decode the record %q: %v", record.Key, err))
-		}
-		slots = append(slots, slot)
-	}
-	return slots
-}
-
 func findSlot(records database.Records, name string) (change.Slot, error) {
-	for _, slot := range decodeSlots(records.SelectPrefix(slotPrefix + name)) {
+	for _, slot := range records.SelectPrefix(database.SlotPrefix + name).ListSlots() {
 		if slot.Name == name {
 			return slot, nil
 		}
@@ -69,7 +55,7 @@ func (s *Service) getRecords() database.Records { return s.config.Machine.Databa
 func (s *Service) getFloorIndex() (floorIndex uint64, isKnown bool) {
 	pendingIndex, catalog := s.capture.getPendingIndex(), s.config.Machine.Database.Catalog()
 	floorIndex = pendingIndex // A restart applies older records first, which can lack a slot that later changes are kept for.
-	for _, slot := range decodeSlots(catalog.Records) {
+	for _, slot := range catalog.Records.ListSlots() {
 		floorIndex = min(floorIndex, slot.GetFloorIndex())
 	}
 	return floorIndex, catalog.IsLoaded
@@ -87,10 +73,10 @@ func (c *slotChange) applyTo(records database.Records) (database.Records, change
 	case c.IsRemoval && stored.ID != c.ID:
 		return records, stored, nil
 	case c.IsRemoval:
-		return records.WithValue(slotPrefix+c.Name, nil), stored, nil
+		return records.WithValue(database.SlotPrefix+c.Name, nil), stored, nil
 	case c.IsCreation && stored.ID != c.ID && stored.ConfirmedIndex > 0:
 		return nil, stored, query.NewSQLError(sqlstate.DuplicateObject, "replication slot %q already exists", c.Name)
-	case c.IsCreation && !exists && len(records.SelectPrefix(slotPrefix)) >= maxSlotCount:
+	case c.IsCreation && !exists && len(records.SelectPrefix(database.SlotPrefix)) >= maxSlotCount:
 		return nil, stored, query.NewError(query.ClassLimit, "a cluster has at most %d slots", maxSlotCount)
 	case c.IsCreation && stored.ID != c.ID: // It replaces an interrupted creation.
 		stored = c.Slot
@@ -105,7 +91,7 @@ func (c *slotChange) applyTo(records database.Records) (database.Records, change
 	if len(encoded) > maxSlotBytes {
 		err = query.NewError(query.ClassLimit, "the names of a slot's tables exceed %d bytes; select all tables instead", maxSlotBytes)
 	}
-	return records.WithValue(slotPrefix+c.Name, encoded), stored, err
+	return records.WithValue(database.SlotPrefix+c.Name, encoded), stored, err
 }
 
 // applySlotChange runs on the leader. A refusal commits too, because it depends on records that may be uncommitted.
@@ -198,7 +184,7 @@ func (s *Service) ConfirmSlot(ctx context.Context, name string, position change.
 }
 
 func newPositionError(format string, arguments ...any) error {
-	return query.NewError(query.ClassInvalid, format, arguments...).WithReason(query.ReasonPositionLost).WithHint("Start again from a snapshot.")
+	return query.NewSQLError(sqlstate.ObjectNotInPrerequisiteState, format, arguments...).WithReason(query.ReasonPositionLost).WithHint("Start again from a snapshot.")
 }
 
 // checkPosition follows WaitForLeaderState.
@@ -217,7 +203,7 @@ func (s *Service) ListSlots(ctx context.Context) (listed []api.Slot, _ error) {
 	if err := s.config.WaitForLeaderState(ctx); err != nil {
 		return nil, err
 	}
-	slots := decodeSlots(s.getRecords())
+	slots := s.getRecords().ListSlots()
 	if len(slots) == 0 {
 		return nil, nil
 	}

@@ -53,7 +53,7 @@ func newAdapters(member *node.Node, auditLog *audit.Log, config Config) []adapte
 		pgwire.NewServer(guarded, pgwire.Options{
 			TLSConfig: config.ClientTLS, Logger: logger, Audit: auditLog, Logins: logins, MaxConnections: config.MaxConnections,
 			Notifications: member.Notifications, TemporarySchemas: member.TemporarySchemas,
-			AdvisoryLocks: member.AdvisoryLocks, TemporaryDirectory: statemachine.GetTemporaryDirectory(config.Node.DataDirectory),
+			Changes: changes, AdvisoryLocks: member.AdvisoryLocks, TemporaryDirectory: statemachine.GetTemporaryDirectory(config.Node.DataDirectory),
 		}),
 	}
 }

@@ -16,9 +16,10 @@ type Database struct {
 	Version uint64 `json:"-"`
 	// NextOID is greater than the OID of every object that the database has had.
 	NextOID OID `json:"next_oid"`
-	// LinguisticCollations and DefaultPrivileges are shared between versions.
+	// LinguisticCollations, DefaultPrivileges and Publications are shared between versions.
 	LinguisticCollations []string            `json:"linguistic_collations,omitempty"`
 	DefaultPrivileges    []DefaultPrivileges `json:"default_privileges,omitempty"`
+	Publications         []Publication       `json:"publications,omitempty"`
 
 	objects map[OID]Object
 	names   map[objectName]Object

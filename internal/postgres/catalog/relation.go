@@ -40,6 +40,8 @@ type Relation struct {
 	// Options holds the storage parameters as name=value. They have no effect.
 	Options []string `json:"options,omitempty"`
 
+	// HasFullIdentity is REPLICA IDENTITY FULL.
+	HasFullIdentity bool `json:"has_full_identity,omitempty"`
 	// IsUnlogged has no effect.
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
 	// CommitAction is empty, or for a temporary table with ON COMMIT a value of the setting settings.TemporarySchema.

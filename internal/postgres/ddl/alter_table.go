@@ -87,6 +87,8 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		fail(sqlstate.WrongObjectType, `ALTER action %s cannot be performed on relation "%s"`, name, table.Name)
 	}
 	switch action.Subtype {
+	case ast.AlterTableType_AT_ReplicaIdentity:
+		setReplicaIdentity(c, table, action.Def.GetReplicaIdentityStmt())
 	case ast.AlterTableType_AT_AddColumn:
 		addTableColumn(c, table, action.Def.GetColumnDef(), action.MissingOk)
 	case ast.AlterTableType_AT_DropColumn:

@@ -107,6 +107,9 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 
 // editCatalog returns the command tag.
 func editCatalog(c *change, node *ast.Node) string {
+	if tag := editPublications(c, node); tag != "" {
+		return tag
+	}
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_CreateSchemaStmt:
 		return createSchema(c, statement.CreateSchemaStmt)

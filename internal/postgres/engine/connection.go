@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"quorate/internal/postgres/introspect"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
@@ -23,6 +24,7 @@ const (
 // Connection is a SQLite connection in a transaction, during one statement of a client.
 type Connection interface {
 	SavepointConnection
+	introspect.ReplicationSource
 	// RequestAccess must precede any change. It fails if the statement may not make it. If the statement fails later, the
 	// transaction is left as it was before this call.
 	RequestAccess(access Access) error

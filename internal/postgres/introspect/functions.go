@@ -110,7 +110,7 @@ func init() {
 	implementRowFunctions()
 	// No object of these kinds exists.
 	implementConstant(`pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
-		pg_get_statisticsobjdef_expressions pg_get_function_sqlbody pg_get_replica_identity_index pg_statistics_obj_is_visible`, nil)
+		pg_get_statisticsobjdef_expressions pg_get_function_sqlbody pg_statistics_obj_is_visible`, nil)
 	implementConstant("pg_is_in_recovery", false)
 	implement("pg_my_temp_schema", func(c *call) any { return c.scope.TemporarySchema })
 	implement("pg_is_other_temp_schema", func(c *call) any {

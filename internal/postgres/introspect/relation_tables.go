@@ -82,7 +82,7 @@ func addClasses(b *builder) {
 			b.setColumns("relpartbound", relation.Bound.String())
 		}
 		if relation.Kind == catalog.KindTable {
-			b.setColumns("relam", selectValue(relation.Partitioning != nil, 0, catalog.AccessMethodOIDs["heap"]), "relreplident", selectValue(relation.IsSystem(), "n", "d"))
+			b.setColumns("relam", selectValue(relation.Partitioning != nil, 0, catalog.AccessMethodOIDs["heap"]), "relreplident", selectValue(relation.IsSystem(), "n", selectValue(relation.HasFullIdentity, "f", "d")))
 		} else if relation.Index != nil {
 			b.setColumns("relam", catalog.AccessMethodOIDs[relation.Index.Method])
 		}

@@ -15,6 +15,7 @@ import (
 
 // Session is builtin.Environment.Session during a statement.
 type Session interface {
+	ReplicationSource
 	GetScope() catalog.Scope
 	GetCatalog() *catalog.Catalog
 	GetSettings() *query.Settings

@@ -138,7 +138,8 @@ var postgresDefinitions = sharedDefinitions.extend(definitionTable{
 	"max_index_keys":            {"", "32", nil},
 	"max_prepared_transactions": {"", "0", nil},
 	"shared_preload_libraries":  {"", "", nil},
-	"wal_level":                 {"", "replica", nil},
+	"wal_level":                 {"", "logical", nil},
+	"data_directory_mode":       {"", "0700", nil},
 
 	// Other values of these select behavior that is not implemented.
 	"array_nulls":                 {"", "on", requireValue("on", "true")},

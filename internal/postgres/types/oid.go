@@ -21,6 +21,7 @@ var (
 	ObjectID     = declareType(26) // The type oid.
 	TID          = declareType(27)
 	XID          = declareType(28)
+	LSN          = declareType(3220)
 	CID          = declareType(29)
 	OIDVector    = declareType(30)
 	JSON         = declareType(114)

@@ -89,6 +89,7 @@ func implementTypes() {
 	implement(recordCodec, query.KindText, CollationRecord, Record)
 	implement(vectorCodec, query.KindText, CollationArray, Int2Vector, OIDVector)
 	implement(tidCodec, query.KindInteger, CollationBinary, TID)
+	implement(lsnCodec, query.KindInteger, CollationBinary, LSN)
 	implement(oidCodec, query.KindInteger, CollationBinary, ObjectID, XID, CID)
 	for _, t := range builtinTypes {
 		if t.IsObjectReference() {

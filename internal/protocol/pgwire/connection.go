@@ -62,6 +62,8 @@ type connection struct {
 
 	subscription           subscription
 	retainsTemporarySchema bool
+	// isReplication adds the commands of the replication protocol to simple queries.
+	isReplication bool
 
 	statements statementTable
 	portals    portalTable

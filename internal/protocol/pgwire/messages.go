@@ -25,7 +25,9 @@ func (c *connection) handleSimpleQuery(body []byte) error {
 	c.replaceStatement("", nil)
 	c.closePortal("")
 	executeScript := c.executeTranslatedScript
-	if c.settings.IsPostgres() {
+	if c.isReplication {
+		executeScript = c.executeReplicationScript
+	} else if c.settings.IsPostgres() {
 		executeScript = c.executePostgresScript
 	}
 	err := executeScript(script)

@@ -51,6 +51,8 @@ type Options struct {
 	MaxConnections int
 	// AdvisoryLocks, if set, serves the advisory locks of PostgreSQL databases.
 	AdvisoryLocks service.AdvisoryLocks
+	// Changes, if set, serves logical replication.
+	Changes service.Changes
 	// Notifications, if set, serves LISTEN. Without TemporarySchemas, nothing removes temporary tables.
 	Notifications    service.Notifications
 	TemporarySchemas service.TemporarySchemas

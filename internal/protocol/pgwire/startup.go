@@ -168,6 +168,9 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 	if err != nil {
 		return err
 	}
+	if c.isReplication = parameters["replication"] == "database" && database != query.DefaultDatabase && c.server.options.Changes != nil; c.isReplication {
+		delete(parameters, "replication")
+	}
 	delete(parameters, "user")
 	delete(parameters, "database")
 	c.settings, err = settings.New(settings.Login{Database: database, User: c.user, IsLeader: c.server.node.IsLeader}, parameters)

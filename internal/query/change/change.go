@@ -2,6 +2,8 @@
 package change
 
 import (
+	"bytes"
+	"math"
 	"quorate/internal/query"
 	"slices"
 )
@@ -101,4 +103,17 @@ func (t *Table) HasKey() bool {
 		}
 	}
 	return false
+}
+
+// IsSameValue reports whether two values have the same storage class and bits.
+func IsSameValue(left, right query.Value) bool {
+	switch kind := left.Kind(); {
+	case kind != right.Kind():
+		return false
+	case kind == query.KindInteger:
+		return left.Integer() == right.Integer()
+	case kind == query.KindReal:
+		return math.Float64bits(left.Real()) == math.Float64bits(right.Real())
+	}
+	return bytes.Equal(left.Bytes(), right.Bytes())
 }

@@ -64,3 +64,15 @@ func ParsePosition(text string) (p Position, _ error) {
 	}
 	return p, nil
 }
+
+// lsnsPerIndex leaves room for two LSNs of PostgreSQL's protocol in each batch.
+const lsnsPerIndex = 16
+
+// GetCommitLSN returns the LSN of the changes in the batch at index.
+func GetCommitLSN(index uint64) uint64 { return index * lsnsPerIndex }
+
+// GetEndLSN returns the LSN that follows the batch at index.
+func GetEndLSN(index uint64) uint64 { return GetCommitLSN(index) + lsnsPerIndex/2 }
+
+// FindIndex returns the last index whose batch ends at or before lsn.
+func FindIndex(lsn uint64) uint64 { return (max(lsn, GetEndLSN(0)) - GetEndLSN(0)) / lsnsPerIndex }

@@ -43,6 +43,7 @@ func (d *Database) NewConnection(mode session.Mode, poll, checkCanceled func() *
 		Mode: mode, Pages: &c.pages, Poll: poll, CheckCanceled: checkCanceled, Journal: c.journal,
 		TemporaryDirectory: d.TemporaryDirectory, MemoryBudget: d.SessionMemory, Postgres: session.PostgresConfig{Sequences: d.Sequences, IsNewCluster: c.State.IsNewCluster}, CheckPageUse: c.checkPageUse, Definitions: &d.Definitions,
 	}
+	c.Config.Postgres.GetReplicationState = c.getReplicationState
 	return c
 }
 

@@ -64,6 +64,7 @@ func (l *schemaLoader) addPostgresTables(databaseName string) error {
 		}
 		added, err := l.newTable(change.Table{
 			Database: databaseName, Schema: database.FindSchemaByOID(relation.Schema).Name, OID: uint32(relation.OID), Name: relation.Name,
+			HasFullIdentity: relation.HasFullIdentity, Publications: listPublications(database, relation),
 		}, stored)
 		if err != nil {
 			return err
@@ -77,6 +78,22 @@ func (l *schemaLoader) addPostgresTables(databaseName string) error {
 		l.tables = append(l.tables, added)
 	}
 	return nil
+}
+
+var kindsByAction = map[string]change.Kind{"insert": change.KindInsert, "update": change.KindUpdate, "delete": change.KindDelete, "truncate": change.KindTruncate}
+
+func listPublications(database *catalog.Database, relation *catalog.Relation) (listed []change.Publication) {
+	for _, publication := range database.Publications {
+		if !database.Publishes(&publication, relation) {
+			continue
+		}
+		added := change.Publication{Name: publication.Name}
+		for _, action := range publication.Actions {
+			added.Kinds = append(added.Kinds, kindsByAction[action])
+		}
+		listed = append(listed, added)
+	}
+	return listed
 }
 
 func (t *table) addPostgresColumns(database *catalog.Database, relation *catalog.Relation) error {

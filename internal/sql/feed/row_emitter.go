@@ -41,7 +41,7 @@ func (e *rowEmitter) emitRow(t *table, rowid int64, oldRecord, newRecord []byte)
 		event.New, newError = e.newRow.formatRow(t, rowid, newRecord)
 	}
 	// Two records can hold the same values, such as one without an added column and its rewritten form.
-	if err := cmp.Or(oldError, newError); err != nil || event.Kind == change.KindUpdate && slices.EqualFunc(event.Old, event.New, isSameValue) {
+	if err := cmp.Or(oldError, newError); err != nil || event.Kind == change.KindUpdate && slices.EqualFunc(event.Old, event.New, change.IsSameValue) {
 		return err
 	}
 	return e.handle(event)

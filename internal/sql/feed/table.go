@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"bytes"
-	"math"
 	"reflect"
 
 	"quorate/internal/postgres/types"
@@ -132,21 +130,9 @@ func (t *table) formatValue(buffer []byte, index int, value query.Value) (_ quer
 // changesUniqueValue compares two results of decodeRow.
 func (t *table) changesUniqueValue(oldValues, newValues []query.Value) bool {
 	for index := range t.sources {
-		if t.sources[index].isUnique && !isSameValue(oldValues[index], newValues[index]) {
+		if t.sources[index].isUnique && !change.IsSameValue(oldValues[index], newValues[index]) {
 			return true
 		}
 	}
 	return false
-}
-
-func isSameValue(left, right query.Value) bool {
-	switch kind := left.Kind(); {
-	case kind != right.Kind():
-		return false
-	case kind == query.KindInteger:
-		return left.Integer() == right.Integer()
-	case kind == query.KindReal:
-		return math.Float64bits(left.Real()) == math.Float64bits(right.Real())
-	}
-	return bytes.Equal(left.Bytes(), right.Bytes())
 }

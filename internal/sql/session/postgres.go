@@ -9,6 +9,7 @@ import (
 	"quorate/internal/postgres/engine"
 	"quorate/internal/postgres/scan"
 	"quorate/internal/query"
+	"quorate/internal/query/change"
 	"quorate/internal/sql/rowid"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sequence"
@@ -24,6 +25,8 @@ type PostgresConfig struct {
 	Sequences *sequence.Allocator
 	// IsNewCluster reports whether the cluster started with the database postgres.
 	IsNewCluster func() bool
+	// GetReplicationState is nil unless the session reads a version of the store.
+	GetReplicationState func() (index uint64, slots []change.Slot, err error)
 	// IsWriter marks the session of the goroutine that seals batches.
 	IsWriter bool
 }

@@ -71,6 +71,9 @@ type Version struct {
 // empty store. Store.Relabel can raise it.
 func (v *Version) Index() uint64 { return v.label.Load().index }
 
+// IsPublished reports whether the version has an index.
+func (v *Version) IsPublished() bool { return v.label.Load() != nil }
+
 // Metadata returns the metadata of a published version. The caller must not modify it.
 func (v *Version) Metadata() []byte { return v.label.Load().metadata }
 
