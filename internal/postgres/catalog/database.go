@@ -110,12 +110,12 @@ func newDatabase(header Header) *Database {
 }
 
 func (d *Database) clone() *Database {
-	return &Database{
-		Header: d.Header, objects: maps.Clone(d.objects), names: maps.Clone(d.names), dependents: maps.Clone(d.dependents), owners: maps.Clone(d.owners),
-		storages: maps.Clone(d.storages), tablesByConstraint: maps.Clone(d.tablesByConstraint), NextOID: d.NextOID, schemaOIDs: d.schemaOIDs, checkedTables: d.checkedTables,
-		routines:             maps.Clone(d.routines),
-		LinguisticCollations: d.LinguisticCollations, DefaultPrivileges: d.DefaultPrivileges, temporarySchemas: maps.Clone(d.temporarySchemas), dataTypes: &sync.Map{},
-	}
+	cloned := *d
+	cloned.objects, cloned.names, cloned.dependents, cloned.owners = maps.Clone(d.objects), maps.Clone(d.names), maps.Clone(d.dependents), maps.Clone(d.owners)
+	cloned.storages, cloned.tablesByConstraint = maps.Clone(d.storages), maps.Clone(d.tablesByConstraint)
+	cloned.routines, cloned.temporarySchemas = maps.Clone(d.routines), maps.Clone(d.temporarySchemas)
+	cloned.Version, cloned.temporaryRoutines, cloned.dataTypes, cloned.isSealed = 0, nil, &sync.Map{}, false
+	return &cloned
 }
 
 // listReferencedOIDs omits the object itself, and its schema, which would have very long lists of dependents.
