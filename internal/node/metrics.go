@@ -108,4 +108,5 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	c.node.traffic.CollectMetrics(metrics)
 	c.node.health.CollectMetrics(metrics)
+	c.node.collectJobMetrics(metrics)
 }
