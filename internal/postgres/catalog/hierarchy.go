@@ -111,3 +111,8 @@ func (d *Database) ListStoredIndexes(table *Relation) (indexes []*Relation) {
 	}
 	return append(indexes, d.ListIndexes(table.OID)...)
 }
+
+// HasSameText reports whether e and other are both nil, or have the same SQL.
+func (e *Expression) HasSameText(other *Expression) bool {
+	return e == other || e != nil && other != nil && e.SQL == other.SQL
+}

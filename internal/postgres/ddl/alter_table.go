@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/ir"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -75,7 +76,7 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		})
 		return
 	}
-	refuseIf(table.Kind == catalog.KindView && action.Subtype == ast.AlterTableType_AT_ColumnDefault, "a default of a view")
+	refuseIf(table.GetVisibleKind() == catalog.KindView && action.Subtype == ast.AlterTableType_AT_ColumnDefault, "a default of a view")
 	if table.Index != nil && action.Subtype == ast.AlterTableType_AT_AttachPartition {
 		attachIndex(c, table, action.Def.GetPartitionCmd())
 		return
@@ -186,10 +187,15 @@ func alterColumn(c *change, table *catalog.Relation, column *catalog.Column, act
 	case ast.AlterTableType_AT_ColumnDefault:
 		requireState(column.Identity == "", sqlstate.SyntaxError, "is an identity column")
 		requireState(column.Generated == nil, sqlstate.SyntaxError, "is a generated column")
-		if action.Def == nil {
-			setDefault(c, oid, number, nil)
-		} else {
-			setDefault(c, oid, number, c.analyzeExpression(nil, action.Def, clauseDefault))
+		var expression ir.Expr
+		if action.Def != nil {
+			expression = c.analyzeExpression(nil, action.Def, clauseDefault)
+		}
+		if setDefault(c, oid, number, expression); table.Partitioning != nil && !c.work.skipsPartitions {
+			refreshPartitions(c) // The statement may have added the column.
+			for _, partition := range c.Scope.ListChildren(table.OID) {
+				setDefault(c, partition.OID, number, expression)
+			}
 		}
 	case ast.AlterTableType_AT_SetNotNull:
 		addNotNull(c, oid, number, "")

@@ -148,10 +148,19 @@ func addKeyIndex(c *change, name string, definition *catalog.Index, options []st
 	if definition.IsPrimary && len(definition.Keys) == 1 && isInteger(first.Type) && first.Generated == nil && !definition.IsDeferrable &&
 		c.getRelation(definition.Table).Bound == nil {
 		c.editRelation(definition.Table, func(table *catalog.Relation) { table.RowidColumn = first.Number })
-		rewriteTable(c, definition.Table)
+		if !isRowidOfEveryRow(c, definition.Table, first.Number) {
+			rewriteTable(c, definition.Table)
+		}
 		c.editRelation(index.OID, func(index *catalog.Relation) { index.Storage = 0 })
 	}
 	storeKey(c, index)
+}
+
+// isRowidOfEveryRow reports whether a column of an existing table can be declared as the rowid in place. COPY arranges that.
+func isRowidOfEveryRow(c *change, oid catalog.OID, column int) bool {
+	former := c.before.FindRelationByOID(oid)
+	return former != nil && former.Storage != 0 && column <= len(former.Columns) && checkResult(c.Storage.QueryRow(
+		"SELECT 1 FROM "+former.GetSource()+" NOT INDEXED WHERE rowid IS NOT "+catalog.GetColumnStorageName(column)+" LIMIT 1")) == nil
 }
 
 func storeKey(c *change, index *catalog.Relation) {

@@ -18,8 +18,8 @@ import (
 type Storage interface {
 	// ExecuteDefinition runs CREATE, DROP or ANALYZE. A job may have prepared its result.
 	ExecuteDefinition(sql string) error
-	// EditSchema runs statements that update sqlite_schema.
-	EditSchema(sql string) error
+	// RedefineTables replaces the CREATE TABLE statements in sqlite_schema, and leaves the rows unchanged.
+	RedefineTables(definitionsByName map[string]string) error
 	// QueryRow runs any other statement, and returns a copy of its first row, or nil.
 	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)
 	HasDeferredViolations() bool
@@ -94,6 +94,7 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 		if checkInheritance(c); c.Scope.TemporarySchema != 0 {
 			c.reportTemporarySchema()
 		}
+		updateRetentions(c)
 	}
 	if c.hasChanges {
 		if node.GetCommentStmt() == nil && node.GetGrantStmt() == nil {

@@ -33,7 +33,7 @@ func inheritColumns(c *change, table *catalog.Relation, names []*ast.Node) {
 		for _, inherited := range parent.ListColumns() {
 			refuseIf(inherited.Generated != nil, "inheriting a generated column")
 			if merged := table.FindColumn(inherited.Name); merged != nil {
-				refuseIf(!haveSameText(merged.Default, inherited.Default), "inheriting a column with different defaults")
+				refuseIf(!merged.Default.HasSameText(inherited.Default), "inheriting a column with different defaults")
 				checkInheritedType(merged, inherited)
 				continue
 			}
@@ -81,7 +81,7 @@ func inheritConstraints(c *change, oid catalog.OID) {
 				} else {
 					addNotNull(c, oid, column.Number, "")
 				}
-			case inherited.Check != nil && (own == nil || !haveSameText(own.Check, inherited.Check)):
+			case inherited.Check != nil && (own == nil || !own.Check.HasSameText(inherited.Check)):
 				check := c.storeExpression(c.loadExpression(c.Scope.Database, table, inherited.Check))
 				storeConstraint(c, oid, catalog.Constraint{Name: inherited.Name, Kind: inherited.Kind, Check: check, Columns: listUsedColumns(check, oid), IsInherited: true})
 			}
@@ -101,7 +101,7 @@ func checkInheritedDefinitions(table, parent *catalog.Relation) {
 		}
 	}
 	for _, inherited := range parent.Constraints {
-		if own := table.FindConstraint(inherited.Name); inherited.Check != nil && !inherited.IsNoInherit && (own == nil || !haveSameText(own.Check, inherited.Check)) {
+		if own := table.FindConstraint(inherited.Name); inherited.Check != nil && !inherited.IsNoInherit && (own == nil || !own.Check.HasSameText(inherited.Check)) {
 			fail(sqlstate.DatatypeMismatch, `child table is missing constraint "%s"`, inherited.Name)
 		}
 	}

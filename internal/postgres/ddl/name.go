@@ -279,7 +279,7 @@ func applyStorageOptions(options []string, nodes []*ast.Node, isReset bool) []st
 	for _, node := range nodes {
 		option := node.GetDefElem()
 		name := option.Defname
-		isKnown := strings.HasPrefix(name, "autovacuum_") || strings.HasPrefix(name, "vacuum_") || slices.Contains([]string{
+		isKnown := isRetentionOption(name) && option.Defnamespace == "" || strings.HasPrefix(name, "autovacuum_") || strings.HasPrefix(name, "vacuum_") || slices.Contains([]string{
 			"fillfactor", "parallel_workers", "toast_tuple_target", "log_autovacuum_min_duration", "deduplicate_items", "fastupdate",
 			"gin_pending_list_limit", "buffering", "pages_per_range", "autosummarize",
 		}, name)

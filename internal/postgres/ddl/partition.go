@@ -82,13 +82,8 @@ func checkAttachedColumns(table, parent *catalog.Relation) {
 	for _, inherited := range parent.ListColumns() {
 		column := table.FindColumn(inherited.Name)
 		refuseIf(column.IsNotNull != inherited.IsNotNull, "a NOT NULL constraint that only a partition has")
-		refuseIf(column.Default != nil && !haveSameText(column.Default, inherited.Default) || !haveSameText(column.Generated, inherited.Generated),
-			"a default or a generation expression that only a partition has")
+		refuseIf(!column.Generated.HasSameText(inherited.Generated), "a generation expression that only a partition has")
 	}
-}
-
-func haveSameText(left, right *catalog.Expression) bool {
-	return left == right || left != nil && right != nil && left.SQL == right.SQL
 }
 
 // renumberColumns gives the indexes and constraints of a table the numbers of the columns of parent.
@@ -210,15 +205,17 @@ func checkPartitionAction(c *change, table *catalog.Relation, action *ast.AlterT
 			return false
 		}
 		fail(sqlstate.InvalidTableDefinition, `cannot change inherited column "%s"`, action.Name)
-	case ast.AlterTableType_AT_ColumnDefault:
-		column := resolveColumn(table, action.Name)
-		var stored *catalog.Expression
-		if action.Def != nil {
-			stored = c.storeExpression(c.coerceToColumn(c.analyzeExpression(nil, action.Def, clauseDefault), column))
-		}
-		refuseIf(!haveSameText(stored, column.Default), "a default that only a partition has")
+	case ast.AlterTableType_AT_EnableTrigAll, ast.AlterTableType_AT_DisableTrigAll, ast.AlterTableType_AT_EnableTrigUser, ast.AlterTableType_AT_DisableTrigUser:
+		parent := c.Scope.FindRelationByOID(table.Parents[0])
+		isDisabled := action.Subtype == ast.AlterTableType_AT_DisableTrigAll || action.Subtype == ast.AlterTableType_AT_DisableTrigUser
+		hasKeys := len(c.Scope.ListReferencingKeys(parent.OID)) > 0 || slices.ContainsFunc(parent.Constraints, func(key catalog.Constraint) bool { return key.ForeignKey != nil })
+		affectsKeys := action.Subtype == ast.AlterTableType_AT_EnableTrigAll || action.Subtype == ast.AlterTableType_AT_DisableTrigAll
+		refuseIf(affectsKeys && hasKeys && parent.SkipsForeignKeys != isDisabled ||
+			slices.ContainsFunc(c.Scope.ListTriggers(parent.OID), func(trigger *catalog.Trigger) bool { return trigger.IsDisabled != isDisabled }),
+			"a state of triggers that only a partition has")
 		return false
-	case ast.AlterTableType_AT_SetNotNull, ast.AlterTableType_AT_AddConstraint, ast.AlterTableType_AT_DropConstraint, ast.AlterTableType_AT_ValidateConstraint,
+	case ast.AlterTableType_AT_ColumnDefault, ast.AlterTableType_AT_SetNotNull,
+		ast.AlterTableType_AT_AddConstraint, ast.AlterTableType_AT_DropConstraint, ast.AlterTableType_AT_ValidateConstraint,
 		ast.AlterTableType_AT_SetStatistics, ast.AlterTableType_AT_SetStorage, ast.AlterTableType_AT_SetCompression, ast.AlterTableType_AT_SetOptions,
 		ast.AlterTableType_AT_ResetOptions, ast.AlterTableType_AT_ReplicaIdentity:
 	default:

@@ -14,7 +14,9 @@ func refreshPartition(c *change, parent, partition *catalog.Relation) {
 	for index := range refreshed.Columns {
 		column, former := &refreshed.Columns[index], findFormerColumn(c, partition, &parent.Columns[index])
 		column.IsInherited, column.Comment, column.ACL, column.MissingValue = true, former.Comment, former.ACL, ""
-		if column.DefaultOID != 0 {
+		if hasOwnDefault(c, parent, former, column) {
+			column.Default, column.DefaultOID = former.Default, former.DefaultOID
+		} else if column.DefaultOID != 0 {
 			if column.DefaultOID = former.DefaultOID; column.DefaultOID == 0 {
 				column.DefaultOID = c.Scope.AllocateOID()
 			}
@@ -27,6 +29,19 @@ func refreshPartition(c *change, parent, partition *catalog.Relation) {
 		c.putObject(refreshed)
 	}
 	refreshPartitionIndexes(c, parent, partition.OID)
+}
+
+// hasOwnDefault reports whether the former column of a partition keeps its default, rather than taking that of inherited.
+func hasOwnDefault(c *change, parent *catalog.Relation, former, inherited *catalog.Column) bool {
+	if former.Name == "" || inherited.IsDropped || inherited.Generated != nil || former.Generated != nil {
+		return false
+	} else if former.Type == inherited.Type && former.Modifier == inherited.Modifier {
+		return true
+	}
+	before := c.before.FindRelationByOID(parent.OID)
+	refuseIf(before == nil || inherited.Number > len(before.Columns) || !former.Default.HasSameText(before.GetColumn(inherited.Number).Default),
+		"changing the type of a column for which a partition has its own default")
+	return false
 }
 
 // findFormerColumn returns the column of partition that stands for inherited, or an empty one.
@@ -77,9 +92,9 @@ func refreshInheritedConstraints(c *change, parent, partition *catalog.Relation)
 
 func haveSameDefinition(left, right *catalog.Index) bool {
 	return left.Method == right.Method && left.IsUnique == right.IsUnique && left.HasEqualNulls == right.HasEqualNulls &&
-		haveSameText(left.Predicate, right.Predicate) && slices.Equal(left.IncludedColumns, right.IncludedColumns) &&
+		left.Predicate.HasSameText(right.Predicate) && slices.Equal(left.IncludedColumns, right.IncludedColumns) &&
 		slices.EqualFunc(left.Keys, right.Keys, func(l, r catalog.IndexKey) bool {
-			return l.Column == r.Column && haveSameText(l.Expression, r.Expression) && l.IsDescending == r.IsDescending && l.HasNullsFirst == r.HasNullsFirst
+			return l.Column == r.Column && l.Expression.HasSameText(r.Expression) && l.IsDescending == r.IsDescending && l.HasNullsFirst == r.HasNullsFirst
 		})
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"quorate/internal/postgres/catalog"
-	"quorate/internal/postgres/deparse"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
@@ -136,7 +135,7 @@ func (s storageChange) dropIndexes() {
 }
 
 func (s storageChange) storeTables() {
-	var edits []string
+	edits := map[string]string{}
 	for _, table := range s.relations[catalog.KindTable] {
 		stored := ""
 		copiesRows := table.gainsStorage() && table.losesStorage() && !s.work.truncatedTables[table.after.OID]
@@ -158,11 +157,11 @@ func (s storageChange) storeTables() {
 			continue
 		}
 		if sql := s.writer.formatTable(table.after, true); sql != stored {
-			edits = append(edits, fmt.Sprintf("UPDATE sqlite_schema SET sql = %s WHERE name = '%s'", deparse.QuoteLiteral(sql), table.after.GetSource()))
+			edits[table.after.GetSource()] = sql
 		}
 	}
 	if len(edits) > 0 {
-		checkError(s.Storage.EditSchema(strings.Join(edits, "; ")))
+		checkError(s.Storage.RedefineTables(edits))
 	}
 	for _, table := range s.relations[catalog.KindTable] {
 		s.addPartitionRows(table)

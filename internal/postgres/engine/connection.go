@@ -46,8 +46,10 @@ type Connection interface {
 	// ExcludeWrites is LockTable before a change of the table's definition.
 	ExcludeWrites(name string) error
 
-	// ExecuteDefinition and EditSchema implement ddl.Storage.
+	// ExecuteDefinition and RedefineTables implement ddl.Storage.
 	ExecuteDefinition(sql string) error
+	RedefineTables(definitionsByName map[string]string) error
+	// EditSchema implements staged.Connection.
 	EditSchema(sql string) error
 	// EndSchemaChange follows AccessSchema. If hasNewCatalog is set, it makes every connection call Executor.ForgetSchema.
 	EndSchemaChange(hasNewCatalog bool) error

@@ -117,7 +117,7 @@ func (r *definitionRecorder) ExecuteDefinition(sql string) error {
 	return nil
 }
 
-func (*definitionRecorder) EditSchema(string) error { return nil }
+func (*definitionRecorder) RedefineTables(map[string]string) error { return nil }
 
 func (*definitionRecorder) ExcludeWrites(string) error { return nil }
 

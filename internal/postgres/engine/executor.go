@@ -68,6 +68,7 @@ type transactionState struct {
 // NewExecutor returns an Executor. The connection must pass GetEnvironment to its functions during a statement.
 func NewExecutor(connection Connection) *Executor {
 	e := &Executor{connection: connection, domainQueries: map[*catalog.UserType]string{}}
+	e.environment.CheckDomain = e.checkDomain
 	e.environment.Session, e.environment.Catalog = e, introspect.Resolver{Scope: &e.names.scope}
 	e.sequences.executor, e.Violations.executor, e.routines.Host = e, e, routineHost{e}
 	return e

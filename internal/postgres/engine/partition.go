@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // runCheckedCopy is runCopy with the rules that depend on the table. COPY into a partition writes its parent, and then
@@ -19,6 +22,13 @@ func (e *Executor) runCheckedCopy(statement *ast.CopyStmt, results query.ResultW
 		return e.runCopy(statement, results)
 	}
 	parent := scope.GetStorageTable(partition)
+	for _, column := range partition.ListColumns() {
+		own, inherited := column.Default, parent.GetColumn(column.Number).Default
+		isCopied := statement.Attlist == nil || slices.ContainsFunc(statement.Attlist, func(name *ast.Node) bool { return name.GetString_().GetSval() == column.Name })
+		if !isCopied && !own.HasSameText(inherited) {
+			return 0, query.NewSQLError(sqlstate.FeatureNotSupported, `COPY without column "%s", for which the partition has its own default, is not supported`, column.Name)
+		}
+	}
 	statement.Relation = &ast.RangeVar{Schemaname: scope.FindSchemaByOID(parent.Schema).Name, Relname: parent.Name}
 	e.Violations.conflicts.copiedTable = parent.OID
 	defer func() { e.Violations.conflicts.copiedTable = 0 }()

@@ -172,8 +172,9 @@ func (c *call) findActor(index int) *catalog.Actor {
 	if index < 0 {
 		return c.scope.Actor
 	}
-	oid, exists := c.getOID(index), true
+	oid := c.getOID(index)
 	if c.arguments[index].Kind() == query.KindText {
+		var exists bool
 		if oid, exists = findRoleOID(c.scope, c.getText(index)); !exists && c.getText(index) != "public" {
 			c.err = query.NewSQLError(sqlstate.UndefinedObject, `role "%s" does not exist`, c.getText(index))
 		}

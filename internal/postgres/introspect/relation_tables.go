@@ -279,6 +279,13 @@ func addDependencies(b *builder) {
 			b.addDependency(self, address{relationClass, c.Table.OID, number}, "a")
 		}
 		b.addReferences(self, c.ListReferences(), 0, "")
+		if c.IsKey() && c.Table.Bound != nil {
+			parentIndex := b.scope.FindRelationByOID(c.Index).Index.Parent
+			if inherited := b.scope.GetStorageTable(c.Table).FindIndexConstraint(parentIndex); parentIndex != 0 && inherited != nil {
+				b.addDependency(self, address{constraintClass, inherited.OID, 0}, "P")
+				b.addDependency(self, address{relationClass, c.Table.OID, 0}, "S")
+			}
+		}
 	}
 }
 
@@ -289,6 +296,10 @@ func addRelationDependencies(b *builder, relation *catalog.Relation) {
 			b.addDependency(self, address{constraintClass, constraint.OID, 0}, "i")
 		} else {
 			b.addReferences(self, slices.DeleteFunc(definition.ListReferences(), func(used catalog.Reference) bool { return used.OID == definition.Parent }), definition.Table, "a")
+		}
+		if definition.Parent != 0 {
+			b.addDependency(self, address{relationClass, definition.Parent, 0}, "P")
+			b.addDependency(self, address{relationClass, definition.Table, 0}, "S")
 		}
 		return
 	}

@@ -159,7 +159,7 @@ var postgresDefinitions = sharedDefinitions.extend(definitionTable{
 	"client_connection_check_interval": {"", "0", normalizePostgresDuration},
 	"deadlock_timeout":                 {"", "1s", normalizePostgresDuration},
 	"default_statistics_target":        {"", "100", requireInteger(1, 10000)},
-	"default_text_search_config":       {"", "pg_catalog.simple", keepValue},
+	"default_text_search_config":       {"", "pg_catalog.english", keepValue},
 	"effective_cache_size":             {"", "4GB", keepValue},
 	"from_collapse_limit":              {"", "8", requireInteger(1, math.MaxInt32)},
 	"join_collapse_limit":              {"", "8", requireInteger(1, math.MaxInt32)},

@@ -92,13 +92,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) serveClient() {
 	defer c.reader.ReleaseMemory()
-	err := c.startSession()
-	if err == nil {
-		// lib/pq takes an orderly end without an answer for "not executed", and database/sql then repeats the statement.
-		err = c.rawSocket.SetResetOnClose(true)
-	}
-	if err == nil {
-		scheduler.Run(scheduler.PriorityClient, func() { err = c.serveMessages() })
+	hasStarted, err := c.runSession()
+	if hasStarted {
 		c.closePortalsAfter(0)
 		c.endTransaction(false)
 		c.session.ReleaseSessionLocks()
@@ -117,6 +112,31 @@ func (c *connection) serveClient() {
 	}
 	_ = c.rawSocket.SetResetOnClose(false) // It fails only if Shutdown has reset the connection.
 	c.output.socket.Close()
+}
+
+// runSession returns the reason why the session ended or did not start. A TLS handshake computes for
+// long, so it stays outside the pool of workers. For any other start, that would only cost thread wakeups.
+func (c *connection) runSession() (hasStarted bool, err error) {
+	start := func() {
+		if err = c.startSession(); err == nil {
+			// lib/pq takes an orderly end without an answer for "not executed", and database/sql then repeats the statement.
+			hasStarted, err = true, c.rawSocket.SetResetOnClose(true)
+		}
+	}
+	if c.server.options.TLSConfig != nil {
+		if start(); err != nil {
+			return hasStarted, err
+		}
+	}
+	scheduler.Run(scheduler.PriorityClient, func() {
+		if !hasStarted {
+			start()
+		}
+		if err == nil {
+			err = c.serveMessages()
+		}
+	})
+	return hasStarted, err
 }
 
 // serveMessages returns the reason why the session ended.

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -32,11 +31,8 @@ import (
 	"quorate/internal/service"
 )
 
-const (
-	// DefaultMaxConnections applies if Options.MaxConnections is 0.
-	DefaultMaxConnections = 16384
-	acceptRetryDelay      = 50 * time.Millisecond
-)
+// DefaultMaxConnections applies if Options.MaxConnections is 0.
+const DefaultMaxConnections = 16384
 
 // Options configure a Server. The zero value is valid.
 type Options struct {
@@ -104,19 +100,16 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer stopAccepting()
 	go s.cancelDisconnectedRequests(ctx)
 
-	for !s.isClosing.Load() {
-		switch socket, err := scheduler.Accept(listener, &descriptor.ClientConnectionCount); {
-		case err == nil:
-			s.startConnection(socket)
-		case s.isClosing.Load():
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default:
-			s.options.Logger.Warn("accept PostgreSQL connection", "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
+	if s.isClosing.Load() {
+		return nil
 	}
-	return nil
+	err := scheduler.AcceptConnections(listener, &descriptor.ClientConnectionCount,
+		func(socket *scheduler.Conn) { s.startConnection(socket) },
+		func(err error) { s.options.Logger.Warn("accept PostgreSQL connection", "error", err) })
+	if s.isClosing.Load() {
+		return nil
+	}
+	return err
 }
 
 func (s *Server) startConnection(socket clientSocket) {
