@@ -12,7 +12,7 @@ stripe, started again after a restart, and then replayed the log since the sourc
 
 Only one machine receives, so the phases have no percentiles; the tables give each run. Pairs are read / write p99 in milliseconds.
 
-### Standard size
+### Standard size, unpaced
 
 `quorate bench --shipments 5000000 --churn --duration 54s` on a quiet 32-core machine, three alternating runs of each release, with
 two wipes and one old image in each. The pages take 1.1 to 1.2 GB after compression. The disk wrote 2.9 GB/s, so with the
@@ -30,8 +30,8 @@ stabilization period of 0.5 s **the limit is about 1.0 s**.
 | p99 with all voters | | 0.71–0.85 / 3.6–4.7 | 0.78–0.97 / 4.1–4.5 |
 | p99 of the worst second of a follower's wipe | | 2.8–3.1 / 6 | 2.3–4.2 / 7 |
 
-**The latency target is missed:** the seconds of a transfer have three to five times the read p99, where 1.25 is the aim. The whole
-run is no better than before, although a voter is missing for a fifth of the time. The two builds differ in much else, too. Log syncs stay
+**That missed the latency target:** the seconds of a transfer had three to five times the read p99, where 1.25 is the aim. The whole
+run was no better than before, although a voter is missing for a fifth of the time. The two builds differ in much else, too. Log syncs stay
 at 1.0 to 1.5 ms while the followers' queue delay rises to 2.2 ms, so the cause is probably processor contention.
 
 Two ways to soften it, with five graceful stops in 45 s. Two further runs lost 3.7 and 5.1 cores to their host and are omitted.
@@ -43,6 +43,36 @@ Two ways to soften it, with five graceful stops in 45 s. Two further runs lost 3
 | 2 workers on a source instead of 4; 3 inspectors and 3 store workers instead of 8 | 2 | 1.8 / 7.6–7.9 | 2.3–3.0 / 9.3–10.1 | 2.5–3.8; 2.3–3.0 |
 
 Fewer threads look better than a lower rate, but the first row is one run with a high baseline, and those workers also hide the disk's latency at the full size. Nothing was changed.
+
+### Standard size, spread
+
+We then recorded each slow request, and the machine's counters every 50 ms, around kills of followers under the rated load. *Slow* is over 1 ms for a read and 4 ms for a write.
+
+| Suspect | Measured |
+|---|---|
+| **Processors** | During an unpaced transfer the machine's CPU pressure rose from 1% to 19–23%, although a third of the cores were idle: 16 source workers and 16 receiver threads wake beside the request threads. Every node then stopped polling, because the host looked full. At 416 MiB/s the pressure was 2 to 4% |
+| **Old images** | They were worse than wipes for their 0.7 s: eight threads verified 2 GB, and the rate limit counted only received bytes |
+| **The benchmark itself** | It deleted a 1.5 GB image at once on the shared disk. The discards, at 3 to 4 GB/s, made 1,000 to 4,000 writes slow each time, just after a promotion. It now deletes in steps |
+| **The statistic** | The seconds with a voter missing include the changes of leader. A transfer of 2 s instead of 10 s gives those five times the weight, so that p99 overstated the regression |
+| The disk | The median write rises by about 0.3 ms at 450 MB/s. On two machines whose hosts throttled the disk, all five logs stalled together, for up to seconds; no rate that meets 4 s avoids that |
+| First touch of the new node's cache | 5 ms for each huge page, but only 1.5 times as frequent beside slow requests as elsewhere. Small pages cost 6.1 s in all instead of 9.7, in one run each on a noisy host. Not changed |
+
+A quiet 32-core machine, runs of 30 s with a replacement every 7 s. A row lists each transfer that did not follow a change of leader.
+
+| Variant | p99 of a wipe's transfer | Of an old image's | Slow reads / writes of a wipe | Wipe to voter, s |
+|---|---|---|---|---|
+| Unpaced | 5.3 / 10.9 | 2.5 / 5.5 | 18,100 / 3,430 | 1.9–2.0 |
+| **416 MiB/s, with verification counted** | 2.3 / 5.0 | 1.5–1.8 / 4.0–4.3 | 5,500 / 520 | 3.6–3.7 |
+| The same, written in steps of 64 KiB instead of 1 MiB | 2.5 / 6.5 | 1.6 / 5.1 | 4,700 / 700 | 4.0 |
+
+The other seconds of those runs had 0.9–2.3 / 4.0–5.0. Each row is one run; a mistake in the script cut off the output of the repetitions. Smaller steps were our
+guess for the disk, and lost. The harm grows faster than the rate, so the best rate is the lowest that meets the time.
+
+A fixed 416 MiB/s would miss 4 s as the data grows, and as a slow start it cost a long transfer 4%, which failed the pacer's tests. So **the first pass is spread over 2.5 s**,
+by groups. That covers verification too, and has no effect once the hardware needs longer. The pacer ignores latency while the pass keeps 70% of its plan: the mean write
+is then at its threshold, and it would double the time for little gain.
+
+Sources also no longer decode the records that they send, which took 3 µs of their 7 for each page. That gain was not measured alone.
 
 ### Full size
 
@@ -93,6 +123,9 @@ read, verified and compared with a source again. Missing groups go first, or a n
 A page that [no member can read](lost-pages.md) made every source refuse its group, so no wiped node could return. It now travels as its hash. The first version accepted that from any source,
 and a repair then installed the gap although the page's only holder was connected, as a spared source. A receiver now asks every source first.
 
+A source also refused a whole group for one damaged page and was dropped for 5 s, so two sources with different damage in one group could never complete it. It now names
+the page. The receiver keeps the others in memory, and asks the next source only for the rest.
+
 ### The pacer
 
 The first version multiplied the rate by 0.7 while the latency was high, with a floor of 16 MiB/s, and undid that if three steps did not help.
@@ -129,10 +162,19 @@ After three of five promotions with direct writes, the p99 rose from about 30 to
 0.7 million in 11 s, and 0.8 million until the limit of 20 s. While it did so with clients, the p99 was 30 to 65 against 14 afterwards. It has since been made to shed them
 meanwhile, and to start only after its replay. **That combination is not measured.** The cache has one bit for each page, so the list is unranked.
 
+### Hard cases
+
+Five nodes on four shared cores, with 754 MB and `--memory-mib 600`. Each is one run, and passed its audit with no failed request.
+
+| Case | To voter | Clients |
+|---|---|---|
+| Uniform writes at the writer's limit, on 256 connections | 5.1 s; the final pass moved 5% of the pages | 8,200 writes/s before, and 6,500 to 7,300 meanwhile |
+| Two nodes wiped at once, under 4,000 requests/s | 2.4 and 2.7 s | The longest write stall was 130 ms |
+| One of three followers at 4 Mbit/s, with 60 MiB | 1.5 s against 1.6 | |
+
 ### Restore
 
-For 358 MiB, the node spent 4.3 s of CPU time in `integrity_check`, 2.1 s looking for type mismatches, and about 5 s sending, encoding and storing pages, one step at a time. The checks now run
-on up to four connections. Into three nodes on four busy cores, alternating runs took 29, 20 and 11 s before, and 18, 16 and 8 s after. **The target is far off.**
+It has [its own entry](restore.md).
 
 ## Fault tests
 
