@@ -77,18 +77,17 @@ func analyzeExpr(s *scope, node *ast.Node) ir.Expr {
 		return analyzeKeyword(s, content.SqlvalueFunction)
 	case *ast.Node_GroupingFunc:
 		return analyzeGrouping(s, content.GroupingFunc)
-	case *ast.Node_JsonObjectConstructor:
-		return analyzeJSONObject(s, content.JsonObjectConstructor)
-	case *ast.Node_JsonArrayConstructor:
-		return analyzeJSONArray(s, content.JsonArrayConstructor)
 	case *ast.Node_MergeSupportFunc:
 		return analyzeMergeActionName(s, content.MergeSupportFunc)
 	case *ast.Node_SetToDefault:
 		s.location = content.SetToDefault.Location
 		fail(sqlstate.SyntaxError, "DEFAULT is not allowed in this context")
 	}
-	refuseNode(node)
-	return nil
+	expression := analyzeJSONSyntax(s, node)
+	if expression == nil {
+		refuseNode(node)
+	}
+	return expression
 }
 
 func analyzeList(s *scope, nodes []*ast.Node) []ir.Expr {

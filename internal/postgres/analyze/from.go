@@ -34,6 +34,8 @@ func analyzeFromItem(s *scope, node *ast.Node) ir.FromItem {
 		source = applyAlias(analyzeDerivedTable(s, content.RangeSubselect), content.RangeSubselect.Alias)
 	case *ast.Node_RangeFunction:
 		source = applyAlias(analyzeFunctionSource(s, content.RangeFunction), content.RangeFunction.Alias)
+	case *ast.Node_JsonTable:
+		source = applyAlias(analyzeJSONTable(s, content.JsonTable), content.JsonTable.Alias)
 	default:
 		refuseNode(node)
 	}

@@ -158,10 +158,8 @@ func deriveColumnName(node *ast.Node, expression ir.Expr) (name string, isStrong
 		name = "grouping"
 	case *ast.Node_MergeSupportFunc:
 		name = "merge_action"
-	case *ast.Node_JsonObjectConstructor:
-		name = "json_object"
-	case *ast.Node_JsonArrayConstructor:
-		name = "json_array"
+	default:
+		name = deriveJSONColumnName(node)
 	}
 	return name, name != ""
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/types"
 )
@@ -109,7 +110,7 @@ func isSelfDelimited(operand, parent ir.Expr) bool {
 		if own, outer := getArithmeticPrecedence(e), getArithmeticPrecedence(parent); own > 0 && outer > 0 {
 			return own > outer || own == outer && parent.(*ir.Call).Arguments[0] == operand
 		}
-		return e.Operator == nil || isInLogical
+		return e.Operator == nil && e.Function != builtin.TestJSON || isInLogical
 	case *ir.Cast:
 		return e.Collation == "" && (e.Method == ir.CastFunction || isSelfDelimited(e.Operand, e))
 	case *ir.Logical:
@@ -163,6 +164,13 @@ func (p *printer) printCall(call *ir.Call) {
 			p.write(p.formatOperator(call.Operator), " ")
 			p.printOperand(arguments[len(arguments)-1], call, true)
 		})
+	case call.Function == builtin.TestJSON:
+		p.printParenthesized(func() {
+			p.printOperand(arguments[0], call, false)
+			p.write(" IS ", string(arguments[1].(*ir.Const).Value.Bytes()))
+		})
+	case call.IsHelper:
+		p.refuse("this syntax of SQL/JSON")
 	case call.IsSQLSyntax && p.printSQLSyntax(call):
 	default:
 		p.printFunctionName(call.Function)

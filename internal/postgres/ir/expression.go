@@ -94,6 +94,8 @@ type Call struct {
 	Arguments []Expr
 	// PassesArray says that the last argument is an array of the variadic arguments of type "any".
 	PassesArray bool
+	// IsHelper says that Function implements a syntax, and has no name that a statement could use.
+	IsHelper bool
 	// IsSQLSyntax marks a call with a syntax of its own, such as EXTRACT(... FROM ...).
 	IsSQLSyntax bool
 	// Body is set for a user's function that is one expression. It reads the arguments from Parameters.
