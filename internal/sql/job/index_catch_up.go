@@ -2,228 +2,258 @@ package job
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
-	"quorate/internal/sql/database"
+	"quorate/internal/sql/btree"
+	"quorate/internal/sql/fileformat"
+	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/staged"
 	"quorate/internal/sql/syntax"
+	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 )
 
-// maxScratchBytes limits the rows that the scratch table holds at a time.
-const maxScratchBytes = 4 << 20
+// For each logged change, catching up deletes the entry of the row's former values, and then inserts the entry that the row
+// has in a later version. Both do nothing if the b-tree already agrees. A row that changes again is logged again, so the
+// b-tree is exact once the log is applied, whichever versions the scan has seen and however often a change is applied.
 
-// keyStatement is a statement whose parameters are one key. A key has the encoding of rowchange.Capture.Keys.
-type keyStatement struct {
-	*sqlite.Statement
-	values []query.Value
+// logBatchStepCount is about the number of steps that apply changes from one version. The last records the position.
+const logBatchStepCount = 8
+
+// entryEdit is a change of the b-tree.
+type entryEdit struct {
+	entry     []byte
+	isDeleted bool
 }
 
-// prepareForKey compiles the statement that consists of prefix, the table and a condition on its key.
-func (b *indexBuild) prepareForKey(connection *session.Session, prefix string) (*keyStatement, error) {
-	statement, err := connection.Prepare(fmt.Sprintf("%s FROM %s WHERE %s", prefix, b.table.quoteName(), b.table.key.formatComparison(b.table.name, "=", 1)))
-	return &keyStatement{Statement: statement}, err
-}
-
-// runForKey returns the first row, or nil. The row is valid until the next call.
-func (s *keyStatement) runForKey(key []byte) ([]query.Value, error) {
-	s.Reset()
-	s.values = s.values[:0]
-	for reader := codec.NewReader(key); reader.Len() > 0; {
-		s.values = append(s.values, query.ReadValue(&reader))
-	}
-	if err := bindValues(s.Statement, s.values); err != nil {
-		return nil, err
-	}
-	return s.Step()
-}
-
-func removeDuplicateKeys(keys [][]byte) [][]byte {
-	slices.SortFunc(keys, bytes.Compare)
-	return slices.CompactFunc(keys, bytes.Equal)
-}
-
-// catchUp makes the indexes match version, given the captured keys of the rows that changed before it.
-func (b *indexBuild) catchUp(version *pagestore.Version, capturedKeys []byte) error {
-	if b.failure != nil || len(capturedKeys) == 0 {
-		b.isFailureOutdated = b.isFailureOutdated || len(capturedKeys) > 0
-		return nil
-	}
-	version.Retain()
-	err := b.next.Attach(version)
-	if err == nil {
-		err = b.recordFailure(b.applyChanges(capturedKeys))
-	}
-	b.current.Detach()
-	b.current, b.next = b.next, b.current
-	if err != nil || b.failure != nil {
-		return err
-	}
-	return b.storeIndexPages(phase{})
-}
-
-// applyChanges removes all old entries before it adds a new one, so a duplicate exists in the version of b.next.
-func (b *indexBuild) applyChanges(capturedKeys []byte) error {
-	oldKeys, newKeys, err := b.findChangedRows(capturedKeys)
-	if err != nil {
-		return err
-	}
-	b.scratch.SetLimits(sqlite.NoLimits)
-	if err := b.scratch.ExecuteTrusted("BEGIN"); err != nil {
-		return err
-	}
-	for len(oldKeys) > 0 {
-		copiedCount, err := b.copyRows(b.current, oldKeys, false)
-		if err != nil {
-			return err
-		}
-		if err := b.deleteRows(oldKeys[:copiedCount]); err != nil {
-			return err
-		}
-		oldKeys = oldKeys[copiedCount:]
-	}
-	for len(newKeys) > 0 {
-		copiedCount, err := b.copyRows(b.next, newKeys, true)
-		if err != nil {
-			return err
-		}
-		newKeys = newKeys[copiedCount:]
-	}
-	return b.scratch.ExecuteTrusted("COMMIT")
-}
-
-// findChangedRows returns the keys of the rows whose index entries must be removed, and must be added.
-// They are the keys as stored: under a collation, different captured keys can select the same row.
-func (b *indexBuild) findChangedRows(capturedKeys []byte) (oldKeys, newKeys [][]byte, err error) {
-	selection := "SELECT " + b.table.key.formatColumns("%[1]s", 0)
-	for _, candidate := range b.table.columns {
-		if containsName(b.indexedColumns, candidate.name) {
-			selection += ", " + syntax.QuoteIdentifier(candidate.name)
-		}
-	}
-	selectOld, err := b.prepareForKey(b.current.Session, selection)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer selectOld.Close()
-	selectNew, err := b.prepareForKey(b.next.Session, selection)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer selectNew.Close()
-	for _, key := range b.splitKeys(capturedKeys) {
-		oldRow, err := selectOld.runForKey(key)
-		if err != nil {
-			return nil, nil, err
-		}
-		newRow, err := selectNew.runForKey(key)
-		if err != nil {
-			return nil, nil, err
-		}
-		if bytes.Equal(query.AppendRow(nil, oldRow), query.AppendRow(nil, newRow)) {
-			continue
-		}
-		if oldRow != nil {
-			oldKeys = append(oldKeys, query.AppendRow(nil, oldRow[:len(b.table.key)]))
-		}
-		if newRow != nil {
-			newKeys = append(newKeys, query.AppendRow(nil, newRow[:len(b.table.key)]))
-		}
-	}
-	return removeDuplicateKeys(oldKeys), removeDuplicateKeys(newKeys), nil
-}
-
-func (b *indexBuild) splitKeys(encoded []byte) (keys [][]byte) {
-	for reader := codec.NewReader(encoded); reader.Len() > 0; {
-		start := len(encoded) - reader.Len()
-		for range b.table.key {
-			query.ReadValue(&reader)
-		}
-		keys = append(keys, encoded[start:len(encoded)-reader.Len()])
-	}
-	return removeDuplicateKeys(keys)
-}
-
-// copyRows replaces the rows of the scratch table by those of source with the first copiedCount keys.
-// Their entries go to the built b-trees only if addsEntries is set.
-func (b *indexBuild) copyRows(source *database.Connection, keys [][]byte, addsEntries bool) (copiedCount int, err error) {
-	if err := b.emptyScratchTable(addsEntries); err != nil {
+// countPendingChanges flushes the log, and returns the size of its part that is not applied.
+func (b *indexBuild) countPendingChanges(head *writer.Head) (changeCount int, _ error) {
+	sets := b.epoch.getStagedSets()
+	if err := sets.flushLog(head, b.set); err != nil {
 		return 0, err
 	}
-	names := b.listStoredColumns()
-	selectRow, err := b.prepareForKey(source.Session, "SELECT "+strings.Join(names, ", "))
-	if err != nil {
-		return 0, err
+	if b.set.capture == nil {
+		return 0, errConflict
 	}
-	defer selectRow.Close()
-	insertRow, err := b.scratch.Prepare(fmt.Sprintf("INSERT OR ABORT INTO %s (%s) VALUES (?%s)",
-		b.table.quoteName(), strings.Join(names, ", "), strings.Repeat(", ?", len(names)-1)))
-	if err != nil {
-		return 0, err
+	if b.failure != nil {
+		return 0, nil
 	}
-	defer insertRow.Close()
-	for copiedBytes := 0; copiedCount < len(keys) && copiedBytes < maxScratchBytes; copiedCount++ {
-		row, err := selectRow.runForKey(keys[copiedCount])
-		if err != nil {
-			return 0, err
-		}
-		if row == nil {
-			return 0, errUnsupported
-		}
-		if err := bindValues(insertRow, row); err != nil {
-			return 0, err
-		}
-		if err := insertRow.Execute(); err != nil {
-			return 0, markEntryError(err)
-		}
-		copiedBytes += query.EstimateValueBytes(row)
-	}
-	return copiedCount, nil
+	err := sets.editTree(head, b.set, staged.RoleLog, func(log btree.Tree) (err error) {
+		b.logEnd, _, err = log.ReadLast()
+		return err
+	})
+	return int(b.logEnd - b.logPosition), err
 }
 
-func (b *indexBuild) listStoredColumns() (quotedNames []string) {
-	if !b.table.isWithoutRowid {
-		quotedNames = append(quotedNames, b.table.key.formatColumns("%[1]s", 0))
-	}
-	for _, candidate := range b.table.columns {
-		if isRowid := !b.table.isWithoutRowid && slices.Contains(b.table.keyNames, candidate.name); !candidate.isGenerated && !isRowid {
-			quotedNames = append(quotedNames, syntax.QuoteIdentifier(candidate.name))
+// catchUp applies the log up to b.logEnd. It runs inside the step of head, or in steps of its own if that is nil.
+func (b *indexBuild) catchUp(head *writer.Head) error {
+	defer b.finder.detach()
+	for b.failure == nil && b.logPosition < b.logEnd {
+		var version *pagestore.Version
+		if head != nil {
+			version = head.AcquireVersion()
 		}
-	}
-	return quotedNames
-}
-
-// emptyScratchTable leaves the built b-trees unchanged, and selects them afterwards if selectsBuilt is set.
-func (b *indexBuild) emptyScratchTable(selectsBuilt bool) error {
-	if err := b.selectTrees(false); err != nil {
-		return err
-	}
-	// SQLite clears each b-tree of the table, without comparing their content.
-	if err := b.scratch.Execute("DELETE FROM " + b.table.quoteName()); err != nil || !selectsBuilt {
-		return err
-	}
-	return b.selectTrees(true)
-}
-
-// deleteRows removes rows of the scratch table, and with them their entries in the built b-trees.
-func (b *indexBuild) deleteRows(keys [][]byte) error {
-	if err := b.selectTrees(true); err != nil {
-		return err
-	}
-	deleteRow, err := b.prepareForKey(b.scratch, "DELETE")
-	if err != nil {
-		return err
-	}
-	defer deleteRow.Close()
-	for _, key := range keys {
-		if _, err := deleteRow.runForKey(key); err != nil {
+		if err := b.finder.selectVersion(version); err != nil {
+			return err
+		}
+		if err := b.recordFailure(b.applyLogBatch(head)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *indexBuild) applyLogBatch(head *writer.Head) error {
+	edits, position, err := b.readLogBatch()
+	if err != nil {
+		return err
+	}
+	if head != nil {
+		return b.applyEdits(head, edits, position)
+	}
+	tree, err := b.finder.schema.findTree(b.finder.file, b.set.id, staged.GetIndexRole(0))
+	for isFirst := true; (isFirst || len(edits) > 0) && err == nil; isFirst = false {
+		chunk, reachedPosition := edits[:min(len(edits), b.pacer.getStepPageCount())], b.logPosition
+		if edits = edits[len(chunk):]; len(edits) == 0 {
+			reachedPosition = position
+		}
+		for _, edit := range chunk { // The writer must not wait for the disk.
+			if _, err := (btree.Index{Tree: tree, Order: b.index.order}).Find(edit.entry, len(b.index.order)); err != nil {
+				return err
+			}
+		}
+		err = b.runPacedStep(func(head *writer.Head) error { return b.applyEdits(head, chunk, reachedPosition) })
+	}
+	return err
+}
+
+// readLogBatch returns the edits for the log after b.logPosition up to position, by the selected version.
+func (b *indexBuild) readLogBatch() (edits []entryEdit, position int64, _ error) {
+	log, err := b.finder.schema.findTree(b.finder.file, b.set.id, staged.RoleLog)
+	if err != nil {
+		return nil, 0, err
+	}
+	var changes []byte
+	err = log.ScanRows(b.logPosition+1, func(rowid int64, record []byte) bool {
+		changes, position = append(changes, getBlob(record)...), rowid
+		return position-b.logPosition < int64(logBatchStepCount*b.pacer.getStepPageCount())
+	})
+	if err != nil {
+		return nil, 0, err
+	} else if position == 0 {
+		return nil, 0, errConflict
+	}
+	var deleted, inserted [][]byte
+	var values []query.Value
+	keyLength, imageLength := len(b.index.table.key), len(b.index.listCapturedColumns())
+	for reader := codec.NewReader(changes); reader.Len() > 0; {
+		valueCount := keyLength
+		if reader.ReadBool() {
+			valueCount += imageLength
+		}
+		for values = values[:0]; len(values) < valueCount; {
+			values = append(values, query.ReadValue(&reader))
+		}
+		newEntry, err := b.finder.findEntry(values[:keyLength])
+		var oldEntry []byte
+		if err == nil && valueCount > keyLength {
+			oldEntry, err = b.computeFormerEntry(values[keyLength:])
+		}
+		if err = errors.Join(err, reader.Err()); err != nil {
+			return nil, 0, err
+		}
+		deleted, inserted = append(deleted, oldEntry), append(inserted, newEntry)
+	}
+	return b.appendEdits(b.appendEdits(nil, deleted, true), inserted, false), position, nil
+}
+
+// appendEdits sorts entries, so that a step changes few pages, and omits those that are nil or repeated.
+func (b *indexBuild) appendEdits(edits []entryEdit, entries [][]byte, isDeleted bool) []entryEdit {
+	entries = slices.DeleteFunc(entries, func(entry []byte) bool { return entry == nil })
+	slices.SortFunc(entries, b.index.order.Compare)
+	for _, entry := range slices.CompactFunc(entries, bytes.Equal) {
+		edits = append(edits, entryEdit{entry, isDeleted})
+	}
+	return edits
+}
+
+// applyEdits records position as that of the log, unless it finds a duplicate.
+func (b *indexBuild) applyEdits(head *writer.Head, edits []entryEdit, position int64) error {
+	sets := b.epoch.getStagedSets()
+	var failure error // It leaves the b-tree valid.
+	err := sets.editTree(head, b.set, staged.GetIndexRole(0), func(tree btree.Tree) (err error) {
+		target := btree.Index{Tree: tree, Order: b.index.order}
+		for index := 0; index < len(edits) && err == nil && failure == nil; index++ {
+			if edits[index].isDeleted {
+				err = target.Delete(edits[index].entry)
+				continue
+			}
+			var outdated []byte
+			if outdated, failure = b.findOutdatedDuplicate(target, edits[index].entry); outdated != nil {
+				err = target.Delete(outdated)
+			}
+			if err == nil && failure == nil {
+				err = target.Insert(edits[index].entry)
+			}
+		}
+		return err
+	})
+	if err != nil || failure != nil {
+		return errors.Join(err, failure)
+	}
+	b.logPosition, b.set.record.LogPosition = position, position
+	return sets.storeRecord(head, b.set)
+}
+
+// findOutdatedDuplicate returns the entry of another row with the unique key of entry. That row has another key in
+// the selected version, so it is in the log.
+func (b *indexBuild) findOutdatedDuplicate(target btree.Index, entry []byte) ([]byte, error) {
+	if !b.index.areDuplicates(entry, entry) {
+		return nil, nil
+	}
+	other, err := target.Find(entry, len(b.index.uniqueOrder))
+	if other == nil || err != nil || b.index.order.Compare(other, entry) == 0 {
+		return nil, err
+	}
+	if err := b.finder.checkDuplicates(b.index, entry, other); err != nil {
+		return nil, err
+	}
+	return other, nil
+}
+
+// computeFormerEntry takes the values of listCapturedColumns. It returns nil if that row has no entry.
+func (b *indexBuild) computeFormerEntry(image []query.Value) (entry []byte, err error) {
+	if b.index.isPlain {
+		return btree.AppendRecord(nil, image), nil
+	}
+	if b.evaluator == nil {
+		if b.evaluator, err = b.newEntryEvaluator(&b.finder.file.Header, b.index); err != nil {
+			return nil, err
+		}
+	}
+	entry, err = b.evaluator.computeEntry(image)
+	if _, isInvalid := errors.AsType[entryError](err); isInvalid { // No scan can have added an entry for such a row.
+		return nil, nil
+	}
+	return entry, err
+}
+
+// entryEvaluator passes rows through an empty table, so that its affinities, collations and generated columns apply.
+type entryEvaluator struct {
+	session                         *session.Session
+	insertRow, selectRow, deleteRow *sqlite.Statement
+}
+
+func (j *job) newEntryEvaluator(header *fileformat.Page, index *indexDefinition) (*entryEvaluator, error) {
+	connection, err := j.openScratch(session.ModeWrite, newScratchPages(*header))
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, column := range index.listCapturedColumns() {
+		if column == rowchange.RowidIndex {
+			names = append(names, index.table.key[0].name)
+		} else {
+			names = append(names, syntax.QuoteIdentifier(index.table.columns[column].name))
+		}
+	}
+	e, tableName := &entryEvaluator{session: connection}, index.table.quoteName()
+	err = errors.Join(connection.Execute(index.table.sql), connection.Begin())
+	for sql, statement := range map[string]**sqlite.Statement{
+		fmt.Sprintf("INSERT OR FAIL INTO %s (%s) VALUES (?%s)", tableName, strings.Join(names, ", "), strings.Repeat(", ?", len(names)-1)): &e.insertRow,
+		index.formatQuery("true"): &e.selectRow, "DELETE FROM " + tableName: &e.deleteRow,
+	} {
+		if err == nil {
+			*statement, err = connection.Prepare(sql)
+		}
+	}
+	if err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+func (e *entryEvaluator) computeEntry(image []query.Value) (record []byte, _ error) {
+	err := bindValues(e.insertRow, image)
+	if err == nil {
+		err = e.insertRow.Execute()
+	}
+	if query.GetClass(err) == query.ClassSQL { // The scratch table does not behave like the real one.
+		return nil, errUnsupported
+	} else if err != nil {
+		return nil, err
+	}
+	err = forEachEntry(e.session, e.selectRow, nil, func(entry []query.Value) { record = btree.AppendRecord(nil, entry) })
+	if deleteError := e.deleteRow.Execute(); deleteError != nil {
+		return nil, deleteError
+	}
+	return record, err
 }

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
-	"quorate/internal/storage/pagestore"
 )
 
 const (
@@ -156,15 +155,12 @@ func (c *schemaChange) run() (writer.Result, error) {
 	}
 }
 
-// catchUpRound applies the captured changes to the built indexes. If they are few, it does so inside a
+// catchUpRound applies the logged changes to the built indexes. If they are few, it does so inside a
 // step, and runs the command in the same step.
 type catchUpRound struct {
 	*schemaChange
 	stallCount int
-
-	version  *pagestore.Version
-	keys     [][]byte // The captured keys of each build.
-	rowCount int
+	rowCount   int
 }
 
 func (r *catchUpRound) run() (writer.Result, error) {
@@ -172,12 +168,8 @@ func (r *catchUpRound) run() (writer.Result, error) {
 		return writer.Result{}, failure
 	}
 	result, err := r.runFinalStep(r.command, r.runInStep)
-	if r.version == nil {
-		return result, err
-	}
-	defer r.version.Release()
 	if errors.Is(err, errNotCaughtUp) {
-		if err := r.applyKeys(nil); err != nil {
+		if err := r.applyLogs(nil); err != nil {
 			return result, err
 		}
 	}
@@ -187,14 +179,13 @@ func (r *catchUpRound) run() (writer.Result, error) {
 func (r *catchUpRound) runInStep(head *writer.Head) (writer.Outcome, error) {
 	tables := map[string]bool{}
 	for _, build := range r.builds {
-		if build.capture.IsIncomplete {
-			return writer.Outcome{}, errConflict
+		changeCount, err := build.countPendingChanges(head)
+		if err != nil {
+			return writer.Outcome{}, err
 		}
-		keys, keyCount := build.capture.TakeKeys()
-		r.keys, tables[build.table.name] = append(r.keys, keys), true
-		r.rowCount += keyCount
+		tables[build.index.table.name] = true
+		r.rowCount += changeCount
 	}
-	r.version = head.AcquireVersion()
 	if r.rowCount > finalRowCount*(1+r.stallCount) {
 		if r.stallCount >= lockingStallCount && r.lock == nil {
 			r.lockTables(head, tables, &r.command.Request)
@@ -202,25 +193,16 @@ func (r *catchUpRound) runInStep(head *writer.Head) (writer.Outcome, error) {
 		return writer.Outcome{}, errNotCaughtUp
 	}
 	r.unlockTables(head)
-	if err := r.applyKeys(head); err != nil {
+	if err := r.applyLogs(head); err != nil {
 		return writer.Outcome{}, err
 	}
 	return r.runCommand(head)
 }
 
-// applyKeys runs inside the step of head, or outside any step if that is nil.
-func (r *catchUpRound) applyKeys(head *writer.Head) error {
-	const bytesPerKey = 64 // A key is listed as captured, and often as old or new.
-	budget, sizeBytes := r.manager.database.SessionMemory, int64(r.rowCount)*bytesPerKey
-	if !budget.TryAcquire(sizeBytes) {
-		return database.ErrMemoryExhausted
-	}
-	defer budget.Release(sizeBytes)
-	for index, build := range r.builds {
-		build.workspace.head = head
-		err := build.catchUp(r.version, r.keys[index])
-		build.workspace.head = nil
-		if err != nil {
+// applyLogs runs inside the step of head, or outside any step if that is nil.
+func (r *catchUpRound) applyLogs(head *writer.Head) error {
+	for _, build := range r.builds {
+		if err := build.catchUp(head); err != nil {
 			return err
 		}
 	}
@@ -234,9 +216,7 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 	}
 	c.detachedRoots = nil
 	for _, build := range c.builds {
-		for _, index := range build.indexes {
-			index.isAdopted = false
-		}
+		build.isAdopted = false
 	}
 	var isUnsupported bool
 	outcome, err := head.Run(c.command, writer.RunOptions{CheckCanceled: c.checkCanceled, Rows: c.rows, Substitute: func(connection *session.Session, sql string) (bool, error) {
@@ -251,10 +231,8 @@ func (c *schemaChange) runCommand(head *writer.Head) (writer.Outcome, error) {
 	if err != nil || outcome.Failure != nil {
 		return outcome, err
 	}
-	for _, build := range c.builds {
-		if err := c.takeBuiltPages(head, build); err != nil {
-			return outcome, err
-		}
+	if err := c.removeSets(head); err != nil {
+		return outcome, err
 	}
 	return outcome, c.manager.detachTrees(c.epoch, head, c.detachedRoots)
 }
