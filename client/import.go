@@ -20,6 +20,8 @@ type Import struct {
 	Database string
 	Table    string
 	Columns  []string
+	// Pragmas holds statements such as PRAGMA foreign_keys=OFF, which run first in the transaction.
+	Pragmas []string
 	// Rows holds one result of AppendImportRow for each row.
 	Rows io.Reader
 }
@@ -31,7 +33,7 @@ func (c *Client) Import(ctx context.Context, request Import) (rowCount int64, _ 
 	if _, err := c.Query(ctx, "SELECT 1"); err != nil {
 		return 0, err
 	}
-	parameters := url.Values{"table": {request.Table}, "column": request.Columns, "database": {cmp.Or(request.Database, c.options.Database)}}
+	parameters := url.Values{"table": {request.Table}, "column": request.Columns, "pragma": request.Pragmas, "database": {cmp.Or(request.Database, c.options.Database)}}
 	call := &call{method: http.MethodPost, path: "/db/import?" + parameters.Encode(), changesState: true}
 	call.stream = &uploadReader{source: request.Rows, call: call}
 	call.readResponse = func(response *http.Response) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"quorate/internal/postgres/copyformat"
@@ -23,7 +24,7 @@ type RowDecoder func(line []byte) ([]query.Value, error)
 // Import inserts rows, one in each line of its input, into a table of either dialect as one transaction.
 type Import struct {
 	Database service.Database
-	// Request holds the options of the final statement.
+	// Request holds the options of the final request, and any statements that precede the insertion.
 	Request query.Request
 	// Settings is nil for query.DefaultDatabase.
 	Settings *query.Settings
@@ -107,12 +108,12 @@ func (i *Import) insertChunk(ctx context.Context, chunk Chunk, action query.Load
 
 func (i *Import) executeStatement(ctx context.Context, statement query.Statement) (query.Outcome, error) {
 	request := i.Request
-	request.Statements, request.Batched = []query.Statement{statement}, false
+	request.Statements, request.Atomic, request.Batched = append(slices.Clip(request.Statements), statement), true, false
 	var results query.Collector
 	if _, err := i.Database.Execute(ctx, &request, &results); err != nil {
 		return query.Outcome{}, err
 	}
-	outcome := results.Results[0].Outcome
+	outcome := results.Results[len(results.Results)-1].Outcome
 	if outcome.Error == nil {
 		return outcome, nil
 	}

@@ -7,7 +7,6 @@ import (
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
@@ -110,7 +110,7 @@ func Begin(ctx context.Context, config Config) (*Upload, error) {
 	if !memory.Requests.TryAcquire(uploadBytes) {
 		return nil, query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
 	}
-	u := &Upload{Config: config, id: rand.Uint64(), inputHash: xxh3.New(), conversions: make(chan *conversion, min(runtime.GOMAXPROCS(0), maxConvertingCount))}
+	u := &Upload{Config: config, id: rand.Uint64(), inputHash: xxh3.New(), conversions: make(chan *conversion, min(scheduler.GetProcessorCount(), maxConvertingCount))}
 	u.takesRecords.Store(config.Target.TakesRecords)
 	u.leaseContext, u.endLease = context.WithCancel(context.WithoutCancel(ctx))
 	ctx, u.stop = context.WithCancel(ctx)

@@ -3,7 +3,9 @@ package shell
 import (
 	"context"
 	"database/sql"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -48,6 +50,27 @@ func (d memoryDatabase) Run(_ context.Context, request client.Request) (response
 		}
 	}
 	return response, transaction.Commit()
+}
+
+// Import takes only integers and texts.
+func (d memoryDatabase) Import(ctx context.Context, request client.Import) (rowCount int64, _ error) {
+	sql := fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", request.Table, strings.Join(request.Columns, ", "), strings.Repeat(", ?", len(request.Columns)-1))
+	var statements []client.Statement
+	decoder := json.NewDecoder(request.Rows)
+	for decoder.UseNumber(); ; {
+		var row []any
+		if err := decoder.Decode(&row); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		statements = append(statements, client.Statement{SQL: sql, Parameters: row})
+	}
+	response, err := d.Run(ctx, client.Request{Statements: statements})
+	if err != nil {
+		return 0, &client.Error{Class: client.ClassSQL, Message: err.Error(), RowNumber: int64(len(response.Results))}
+	}
+	return int64(len(statements)), nil
 }
 
 func runInTransaction(transaction *sql.Tx, request client.Request, index int) ([]string, error) {

@@ -67,7 +67,7 @@ func (s *Shell) runImport(ctx context.Context, arguments []string) error {
 	return err
 }
 
-// importFile checks the whole of a regular file before it writes. A pipe can be read only once.
+// importFile checks the whole of a regular file before it commits a first batch. A pipe can be read only once.
 func (i *importer) importFile(ctx context.Context, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -76,7 +76,7 @@ func (i *importer) importFile(ctx context.Context, path string) error {
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
 	information, err := file.Stat()
-	if err == nil && information.Mode().IsRegular() {
+	if err == nil && i.isBatched && information.Mode().IsRegular() {
 		err = i.readRows(io.NewSectionReader(file, 0, information.Size()), func([]any, int) error { return nil })
 	}
 	if err != nil {

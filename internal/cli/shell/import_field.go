@@ -134,15 +134,25 @@ func (c fieldConverter) convertField(field string, isEmptyText bool, column *imp
 	}
 }
 
+// isPlainNumber spares the most common fields the patterns: they are in Go's syntax, and no point can be a group separator.
+func (c fieldConverter) isPlainNumber(field string) bool {
+	whole, fraction, hasPoint := strings.Cut(strings.TrimPrefix(field, "-"), ".")
+	isOther := func(character rune) bool { return character < '0' || character > '9' }
+	return !strings.ContainsFunc(whole, isOther) && !strings.ContainsFunc(fraction, isOther) && len(fraction) != 3 && (!hasPoint || c.decimalStyle != "comma")
+}
+
 func (c fieldConverter) parseNumber(field string, column *importColumn) (any, error) {
 	style, needsInteger := numberStyles[c.decimalStyle], column.kind == columnInteger
-	if !style.pattern.MatchString(field) {
-		return nil, errNotNumber
+	normalized := field
+	if !c.isPlainNumber(field) {
+		if !style.pattern.MatchString(field) {
+			return nil, errNotNumber
+		}
+		if c.decimalStyle == "" && (c.delimiter != ',' || needsInteger) && ambiguousNumberPattern.MatchString(field) {
+			return nil, errors.New("is ambiguous; pass --decimal=point or --decimal=comma")
+		}
+		normalized = style.replacer.Replace(field)
 	}
-	if c.decimalStyle == "" && (c.delimiter != ',' || needsInteger) && ambiguousNumberPattern.MatchString(field) {
-		return nil, errors.New("is ambiguous; pass --decimal=point or --decimal=comma")
-	}
-	normalized := style.replacer.Replace(field)
 	if column.declaredType.Kind == types.Numeric {
 		return c.storeTypedField(normalized, column.declaredType)
 	}

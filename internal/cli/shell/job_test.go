@@ -15,6 +15,7 @@ import (
 
 // endlessJob is a cluster on which a batched statement never ends. The user interrupts it at the second poll.
 type endlessJob struct {
+	Database
 	interrupt  context.CancelFunc
 	id         atomic.Pointer[string]
 	pollCount  int

@@ -11,7 +11,10 @@ import (
 )
 
 // recordingDatabase keeps the SQL of each request.
-type recordingDatabase struct{ requests []string }
+type recordingDatabase struct {
+	Database
+	requests []string
+}
 
 func (d *recordingDatabase) Run(_ context.Context, request client.Request) (client.Response, error) {
 	var texts []string

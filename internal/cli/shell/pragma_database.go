@@ -28,6 +28,16 @@ func (d pragmaDatabase) Run(ctx context.Context, request client.Request) (client
 	return response, err
 }
 
+// Import implements Database.
+func (d pragmaDatabase) Import(ctx context.Context, request client.Import) (rowCount int64, _ error) {
+	var texts []string
+	for _, pragma := range d.pragmas {
+		texts = append(texts, pragma.text)
+	}
+	request.Pragmas = append(texts, request.Pragmas...)
+	return d.database.Import(ctx, request)
+}
+
 // bindPragmas returns a copy of s whose write requests start with the script's active PRAGMAs.
 func (s *Shell) bindPragmas() *Shell {
 	bound := *s

@@ -19,6 +19,7 @@ import (
 // Database runs requests. *client.Client implements it.
 type Database interface {
 	Run(ctx context.Context, request client.Request) (client.Response, error)
+	Import(ctx context.Context, request client.Import) (rowCount int64, _ error)
 }
 
 // Options configure a Shell.

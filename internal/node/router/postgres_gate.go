@@ -19,7 +19,7 @@ func (r *Router) exceedsClusterVersion(statement *query.Statement) bool {
 }
 
 func (r *Router) requestExceedsClusterVersion(request *query.Request) bool {
-	return len(request.Statements) > 0 && r.exceedsClusterVersion(&request.Statements[0])
+	return len(request.Statements) > 0 && r.exceedsClusterVersion(&request.Statements[len(request.Statements)-1])
 }
 
 // checkClusterVersion refuses statement if it exceeds the version of a confirmed read.

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/node/users"
 	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/service"
 )
@@ -137,7 +138,10 @@ func (r *Router) retryWhile(ctx context.Context, shouldRetry func(error) bool, r
 			if !deadline.IsZero() && heldUsersDigest != r.Users.ComputeDigest() || !r.isLoginCurrent(ctx) {
 				return ErrNeedsLogin
 			}
-			isRetryable, err = run(state, leader)
+			startTime := timeutil.ReadMonotonicClock()
+			if isRetryable, err = run(state, leader); err != nil && r.hasMadeProgress(ctx, startTime) {
+				deadline, schedule = time.Time{}, retrySchedule{}
+			}
 		}
 		if err == nil || !isRetryable || !shouldRetry(err) || !schedule.recordFailure(err) {
 			return err
@@ -161,7 +165,9 @@ func (r *Router) retryWhile(ctx context.Context, shouldRetry func(error) bool, r
 
 // applyStatementTimeout makes the timeout of request's statements also end its waits for a leader, a
 // quorum and the writer. A batched statement has that timeout for each batch instead.
+// It also applies markResumable, which lifts the other limits on those waits.
 func (r *Router) applyStatementTimeout(ctx context.Context, request *query.Request) (context.Context, context.CancelFunc) {
+	ctx = markResumable(ctx, request)
 	timeout := request.StatementTimeout * time.Duration(len(request.Statements))
 	if timeout <= 0 || request.Batched || r.origin != nil {
 		return ctx, func() {}
@@ -178,7 +184,11 @@ func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 		return isUnavailable(err) || query.GetClass(err) == query.ClassOutcomeUnknown && r.origin == nil && unknownCount < MaxUnknownOutcomeCount
 	}
 	err := r.routeWhile(ctx, shouldRetry, func(state *replicator.State, leader *forward.Client) (bool, error) {
+		startTime := timeutil.ReadMonotonicClock()
 		isRetryable, err := run(state, leader)
+		if err != nil && r.hasMadeProgress(ctx, startTime) {
+			unknownCount = 0
+		}
 		if err != nil && isRetryable && query.GetClass(err) == query.ClassOutcomeUnknown {
 			if unknownOutcome == nil || !query.IsLateRetry(err) { // That refusal would say that no attempt has run.
 				unknownOutcome = err

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/bulkload"
 	"quorate/internal/protocol/jsontext"
 	"quorate/internal/query"
+	"quorate/internal/sql/syntax"
 )
 
 // serveImport inserts the rows of a body of any size, which has a JSON array in each line, as one transaction.
@@ -25,6 +26,13 @@ func (s *Server) serveImport(request *fasthttp.RequestCtx, _ api.Role) error {
 	job := bulkload.Import{Database: s.node, Request: exchange.request, Table: string(request.QueryArgs().Peek("table")), NewDecoder: newRowDecoder}
 	for _, name := range request.QueryArgs().PeekMulti("column") {
 		job.Columns = append(job.Columns, string(name))
+	}
+	for _, text := range request.QueryArgs().PeekMulti("pragma") {
+		statement := query.Statement{SQL: string(text), Analysis: syntax.SQLite.Summarize(string(text)).Analysis}
+		if statement.Analysis.Verb != query.VerbPragma || len(syntax.Split(statement.SQL)) != 1 || exchange.parameters.isPostgres() {
+			err = query.NewError(query.ClassInvalid, "the URL parameter pragma is %.100q, expected one PRAGMA statement for the database %s", text, query.DefaultDatabase)
+		}
+		job.Request.Statements = append(job.Request.Statements, statement)
 	}
 	if err == nil && (job.Table == "" || len(job.Columns) == 0) {
 		err = query.NewError(query.ClassInvalid, "an import needs the URL parameter table, and a parameter column for each value of a row")

@@ -3,13 +3,13 @@ package job
 import (
 	"fmt"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/sql/btree"
 	"quorate/internal/sql/database"
@@ -23,7 +23,7 @@ const (
 	// A build takes a quarter of the memory for requests, within these bounds, or less if that is not free.
 	minSortBytes, maxSortBytes = 1 << 20, 1 << 30
 	// maxBufferBytes limits what one worker sorts at a time.
-	maxBufferBytes = 32 << 20
+	maxBufferBytes = 16 << 20
 	// maxRoundTime limits the scanning that a leader change can waste.
 	maxRoundTime = 4 * time.Second
 )
@@ -64,19 +64,22 @@ func (s *tableScan) releaseMemory() { s.job.manager.database.SessionMemory.Relea
 
 // scanRound returns the runs of the next rows, once they fill the memory, the table ends or maxRoundTime has passed.
 func (s *tableScan) scanRound() ([]sorter.Run, error) {
-	const bytesPerWorker, busyProcessorShare = 16 << 20, 4
-	if s.workerCount = runtime.GOMAXPROCS(0); s.job.pacer.isBusy() {
-		s.workerCount /= busyProcessorShare
-	}
-	s.workerCount, s.runs = max(min(s.workerCount, s.sortBytes/bytesPerWorker), 1), nil
+	const bytesPerWorker, guaranteedShare = 16 << 20, 4
+	s.workerCount, s.runs = max(min(scheduler.GetProcessorCount(), s.sortBytes/bytesPerWorker), 1), nil
 	s.runBytes.Store(0)
 	deadline := time.Now().Add(maxRoundTime)
 	var group errgroup.Group
 	var hasFailed atomic.Bool
-	for range s.workerCount {
+	for index := range s.workerCount {
 		group.Go(func() error {
 			err := s.job.runRecovering(func() error {
-				return s.runWorker(func() bool { return hasFailed.Load() || time.Now().After(deadline) })
+				mustStop := func() bool {
+					return hasFailed.Load() || time.Now().After(deadline) || s.runBytes.Load() >= int64(s.sortBytes/2) || s.hasTakenAllRanges()
+				}
+				if index >= max(scheduler.GetProcessorCount()/guaranteedShare, 1) {
+					mustStop = s.yieldToClients(mustStop)
+				}
+				return s.runWorker(mustStop)
 			})
 			hasFailed.CompareAndSwap(false, err != nil)
 			return err
@@ -84,6 +87,29 @@ func (s *tableScan) scanRound() ([]sorter.Run, error) {
 	}
 	err := group.Wait()
 	return s.runs, err
+}
+
+func (s *tableScan) hasTakenAllRanges() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasEnded
+}
+
+// yieldToClients returns a mustStop that first waits while the node is busy with other requests.
+func (s *tableScan) yieldToClients(mustStop func() bool) func() bool {
+	const minIdleCommitInterval = 2 * time.Millisecond
+	writer := s.job.manager.writer
+	index, checkTime := writer.GetCommittedIndex(), time.Now()
+	return func() bool {
+		for ; !mustStop() && s.job.ctx.Err() == nil; time.Sleep(pollInterval) {
+			commitCount, elapsed := writer.GetCommittedIndex()-index, time.Since(checkTime)
+			index, checkTime = index+commitCount, checkTime.Add(elapsed)
+			if readyTaskCount, _ := scheduler.GetLoad(); readyTaskCount == 0 && time.Duration(commitCount)*minIdleCommitInterval <= elapsed {
+				return false
+			}
+		}
+		return true
+	}
 }
 
 func (s *tableScan) runWorker(mustStop func() bool) error {
@@ -101,7 +127,7 @@ func (s *tableScan) runWorker(mustStop func() bool) error {
 		s.runs = append(s.runs, sorter.NewMemoryRun(block))
 	}
 	defer sortBuffer()
-	for isFirst := true; isFirst || !mustStop() && s.runBytes.Load() < int64(s.sortBytes/2); isFirst = false {
+	for isFirst := true; isFirst || !mustStop(); isFirst = false {
 		if err := reader.selectVersion(nil); err != nil {
 			return err
 		}

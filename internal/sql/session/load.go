@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -123,6 +124,9 @@ func (l *loadRun) insertStagedRows() error {
 	if err != nil {
 		return err
 	}
+	if err := l.deferSelfReferences(load.Target.Table.Name); err != nil {
+		return err
+	}
 	if load.RowCount > 0 {
 		if err := l.insertRecords(load); err != nil {
 			return err
@@ -137,6 +141,18 @@ func (l *loadRun) insertStagedRows() error {
 			return err
 		}
 	}
+}
+
+// deferSelfReferences lets a row refer to a later one, as it may when the rows are attached.
+func (l *loadRun) deferSelfReferences(name string) error {
+	count, err := l.session.QueryInteger(fmt.Sprintf(`SELECT count(*) FROM pragma_foreign_key_list(%[1]s) WHERE "table" = %[1]s COLLATE NOCASE`, syntax.QuoteString(name)))
+	if count == 0 || err != nil {
+		return err
+	}
+	if err := l.connection.RequestAccess(engine.AccessTransaction); err != nil {
+		return err
+	}
+	return l.connection.DeferForeignKeys(true)
 }
 
 func (l *loadRun) insertRecords(load *staged.Load) error {
