@@ -2,7 +2,9 @@ package engine
 
 import (
 	"errors"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -113,12 +115,16 @@ type CopyConverter struct {
 	columns     []copyColumn
 	defaults    []query.Value
 	rowidColumn int
+	// hintsRowids makes the first column the hidden rowid, for as long as it ascends. pg_dump and pgbench add the primary
+	// key after the rows, which then need not be rewritten.
+	hintsRowids atomic.Bool
 }
 
 // NewConverter takes the options of the statement, and the formats and times of its session.
 func (p CopyPlan) NewConverter(options *copyformat.Options, context types.Context) *CopyConverter {
 	reader := codec.NewReader(p.Defaults)
 	c := &CopyConverter{plan: p, options: options, context: context, defaults: query.ReadValues(&reader, nil), rowidColumn: p.Target.RowidColumn}
+	c.hintsRowids.Store(p.Target.RowidColumn < 0 && len(p.Target.Indexes) == 0)
 	for _, field := range p.Fields {
 		dataType := types.FindByOID(field.Type)
 		if dataType == nil {
@@ -139,7 +145,7 @@ func (c *CopyConverter) AppendRecords(rows *staged.RowBuffer, chunk []byte, isFi
 	if err := source.startChunk(chunk, isFirst); err != nil {
 		return false, err
 	}
-	for record := make([]query.Value, len(c.defaults)); ; {
+	for record, lastHint := make([]query.Value, len(c.defaults)), int64(0); ; {
 		values, found, err := source.parseRow()
 		if !found || err != nil {
 			return err == nil, err
@@ -152,6 +158,14 @@ func (c *CopyConverter) AppendRecords(rows *staged.RowBuffer, chunk []byte, isFi
 			if record[column].Kind() == query.KindNull {
 				return false, errInvalidRow
 			}
+		}
+		if c.hintsRowids.Load() {
+			if key := record[0].Integer(); record[0].Kind() == query.KindInteger && lastHint < key && key <= math.MaxInt32 {
+				lastHint = key
+				rows.AddRowWithHint(record, key)
+				continue
+			}
+			c.hintsRowids.Store(false)
 		}
 		if !rows.AddRow(record, c.rowidColumn) {
 			return false, nil

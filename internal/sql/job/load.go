@@ -253,7 +253,7 @@ func (l *load) appendChunk(content []byte) error {
 func (l *load) appendRows(block staged.Block) error {
 	sets, rows := l.epoch.getStagedSets(), codec.NewReader(block.Content)
 	for position := block.Position; position < l.position && rows.Len() > 0; position++ {
-		staged.ReadRow(&rows, 0)
+		staged.ReadRow(&rows, 0, false)
 	}
 	for rows.Len() > 0 {
 		stepBytes := min(l.pipeline.getStepBytes(), rows.Len())
@@ -263,7 +263,7 @@ func (l *load) appendRows(block staged.Block) error {
 		err := l.pipeline.runStep(stepBytes, func(head *writer.Head) error {
 			err := sets.appendRecords(head, l.set, staged.RoleRows, func(appender *btree.Appender) (err error) {
 				for end := rows.Len() - stepBytes; rows.Len() > end && err == nil; l.position++ {
-					err = appender.Append(staged.ReadRow(&rows, l.position+1))
+					err = appender.Append(staged.ReadRow(&rows, appender.LastRowid(), l.position == 0))
 				}
 				return errors.Join(err, rows.Err())
 			})

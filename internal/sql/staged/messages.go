@@ -111,19 +111,28 @@ func (b *RowBuffer) AddRow(values []query.Value, rowidColumn int) bool {
 			b.FirstRowid = b.LastRowid
 		}
 	}
-	if b.Content = codec.AppendBool(b.Content, b.HasRowids); b.HasRowids {
-		b.Content = codec.AppendInt(b.Content, b.LastRowid)
+	b.appendRow(values, b.LastRowid, b.HasRowids)
+	return true
+}
+
+// AddRowWithHint is AddRow without a rowid column. The row gets the rowid hint if that exceeds all earlier ones.
+func (b *RowBuffer) AddRowWithHint(values []query.Value, hint int64) { b.appendRow(values, hint, true) }
+
+func (b *RowBuffer) appendRow(values []query.Value, rowid int64, hasRowid bool) {
+	if b.Content = codec.AppendBool(b.Content, hasRowid); hasRowid {
+		b.Content = codec.AppendInt(b.Content, rowid)
 	}
 	b.record = btree.AppendRecord(b.record[:0], values)
 	b.Content = codec.AppendBytes(b.Content, b.record)
 	b.RowCount++
-	return true
 }
 
-// ReadRow decodes the next row of RowBuffer.Content. Its rowid is rowNumber unless it has its own.
-func ReadRow(reader *codec.Reader, rowNumber int64) (rowid int64, record []byte) {
-	if rowid = rowNumber; reader.ReadBool() {
-		rowid = reader.ReadInt()
+// ReadRow decodes the next row of RowBuffer.Content. Its rowid follows lastRowid, unless isFirst is set or it has a higher one.
+func ReadRow(reader *codec.Reader, lastRowid int64, isFirst bool) (rowid int64, record []byte) {
+	if rowid = lastRowid + 1; reader.ReadBool() {
+		if own := reader.ReadInt(); own > lastRowid || isFirst {
+			rowid = own
+		}
 	}
 	return rowid, reader.ReadBytes()
 }
