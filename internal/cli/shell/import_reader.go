@@ -3,6 +3,7 @@ package shell
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -134,18 +135,20 @@ func (r *rowReader) keepsEmptyRow(lineNumber int) (bool, error) {
 	return r.emptyRowMode == "null", nil
 }
 
-// forEachRow skips blank records.
+// forEachRow skips blank records. It converts the others on several cores, and passes them to handleRow in order.
 func (r *rowReader) forEachRow(handleRow func(row []any, lineNumber int) error) error {
+	pipeline := conversionPipeline{header: r.header, converter: r.converter, handleRow: handleRow}
+	err := r.forEachRecord(pipeline.addRecord)
+	return cmp.Or(pipeline.finish(), err)
+}
+
+func (r *rowReader) forEachRecord(handleRecord func(csvRecord) error) error {
 	handleEmptyRow := func(lineNumber int) error {
 		if isKept, err := r.keepsEmptyRow(lineNumber); !isKept {
 			return err
 		}
 		r.lineNumber = lineNumber
-		row, err := r.convertRecord(make([]string, len(r.header)), r.convertEmptyField)
-		if err != nil {
-			return err
-		}
-		return handleRow(row, lineNumber)
+		return handleRecord(csvRecord{lineNumber: lineNumber, fields: make([]csvField, len(r.header))})
 	}
 	for {
 		r.limited.N = query.MaxRequestBytes
@@ -165,10 +168,7 @@ func (r *rowReader) forEachRow(handleRow func(row []any, lineNumber int) error) 
 			return err
 		case !isBlank(record...) || len(r.header) == 1 || !r.quotesAllFields && bytes.ContainsRune(r.source.record, '"'):
 			r.lineNumber, _ = r.records.FieldPos(0)
-			var row []any
-			if row, err = r.convertRecord(record, r.convertField); err == nil {
-				err = handleRow(row, r.lineNumber)
-			}
+			err = handleRecord(r.describeRecord(record))
 		case len(record) == len(r.header) && strings.Join(record, "") == "":
 			lineNumber, _ := r.records.FieldPos(0)
 			err = handleEmptyRow(lineNumber)
@@ -179,35 +179,15 @@ func (r *rowReader) forEachRow(handleRow func(row []any, lineNumber int) error) 
 	}
 }
 
-func (r *rowReader) convertEmptyField(field string, index int) (any, error) {
-	return r.converter.convertField(field, false, r.header[index])
-}
-
-func (r *rowReader) convertRecord(record []string, convertField func(field string, index int) (any, error)) ([]any, error) {
-	row := make([]any, 0, len(r.header))
-	for index := range max(len(record), len(r.header)) {
-		hasColumn, hasField := index < len(r.header) && r.header[index] != nil, index < len(record)
-		switch {
-		case hasColumn && hasField && r.header[index].isSkipped:
-		case hasColumn && hasField:
-			value, err := convertField(record[index], index)
-			if err != nil {
-				return nil, fmt.Errorf("line %d, column %s: %.100q %w", r.lineNumber, r.header[index].name, record[index], err)
-			}
-			row = append(row, value)
-		case hasColumn:
-			return nil, fmt.Errorf("line %d has %d fields and none for column %s", r.lineNumber, len(record), r.header[index].name)
-		case hasField && !isBlank(record[index]):
-			return nil, fmt.Errorf("line %d: field %d, %.100q, has no column in the header", r.lineNumber, index+1, record[index])
+// describeRecord takes the record that has just been read.
+func (r *rowReader) describeRecord(record []string) csvRecord {
+	described := csvRecord{lineNumber: r.lineNumber, fields: make([]csvField, len(record))}
+	for index, text := range record {
+		original, isQuoted := r.source.findQuotedField(r.records.FieldPos(index))
+		if isQuoted && !r.endsLinesWithCRLF {
+			text = original
 		}
+		described.fields[index] = csvField{text: text, isEmptyText: isQuoted && !r.quotesAllFields}
 	}
-	return row, nil
-}
-
-func (r *rowReader) convertField(field string, index int) (any, error) {
-	original, isQuoted := r.source.findQuotedField(r.records.FieldPos(index))
-	if isQuoted && !r.endsLinesWithCRLF {
-		field = original
-	}
-	return r.converter.convertField(field, isQuoted && !r.quotesAllFields, r.header[index])
+	return described
 }
