@@ -31,7 +31,7 @@ func (c *schemaChange) buildIndexes(sql string) error {
 		}
 	}()
 	for index := 0; index < len(targets) && err == nil; index++ {
-		build := &indexBuild{treeBuild: treeBuild{job: c.job}}
+		build := &indexBuild{treeBuild: treeBuild{job: c.job, earlierCount: index, buildCount: len(targets)}}
 		builds = append(builds, build)
 		err = build.run(targets[index])
 	}

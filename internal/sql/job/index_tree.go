@@ -31,6 +31,19 @@ type treeBuild struct {
 	progress buildProgress
 	// isLogged is false if the table cannot change.
 	isLogged bool
+	// earlierCount of the buildCount builds of the statement precede this one.
+	earlierCount, buildCount int
+}
+
+// reportBuildProgress gives each build of a statement an equal part of its progress, and only the last one phaseStoring.
+func (b *treeBuild) reportBuildProgress(current phase, doneCount, totalCount int) {
+	scale := func(progress float64) float64 {
+		return (float64(b.earlierCount)*phaseStoring.end + progress) / float64(b.buildCount)
+	}
+	if current.start, current.end = scale(current.start), scale(current.end); b.earlierCount < b.buildCount-1 {
+		current.name = phaseBuilding.name
+	}
+	b.reportProgress(current, doneCount, totalCount)
 }
 
 // runProgressStep runs write, and stores b.progress as write leaves it.
@@ -61,7 +74,7 @@ func (b *treeBuild) run() error {
 	size, _ := reader.file.EstimateTreeSize(b.table.source.Root) // The scan reports a damaged page.
 	reader.detach()
 	scan := &tableScan{job: b.job, index: b.index, table: b.table, hasEnded: b.progress.IsScanned}
-	scan.onRange = func(entryCount int) { b.reportProgress(phaseBuilding, entryCount, size.RowCount) }
+	scan.onRange = func(entryCount int) { b.reportBuildProgress(phaseBuilding, entryCount, size.RowCount) }
 	scan.lastKey = btree.AppendValues(nil, b.progress.ScannedKey)
 	scan.entryCount.Store(b.progress.EntryCount)
 	if err := scan.acquireMemory(); err != nil {
@@ -210,7 +223,7 @@ func (b *treeBuild) mergeRuns(reader *versionReader, runs []sorter.Run, entryCou
 		return err
 	}
 	for !b.progress.IsMerged {
-		b.reportProgress(phaseStoring, int(b.progress.MergedCount), entryCount)
+		b.reportBuildProgress(phaseStoring, int(b.progress.MergedCount), entryCount)
 		if err := batch.fill(b.pipeline.getStepBytes()); err != nil {
 			return err
 		}

@@ -324,7 +324,10 @@ func (l *load) prepareAttachment(target staged.Target, builds []buildProgress) e
 		return err
 	}
 	for position, definition := range target.Indexes {
-		build := treeBuild{job: l.job, pipeline: &l.pipeline, set: l.set, position: position, table: table, progress: builds[position]}
+		build := treeBuild{
+			job: l.job, pipeline: &l.pipeline, set: l.set, position: position, table: table, progress: builds[position],
+			earlierCount: position, buildCount: len(builds),
+		}
 		if build.index, err = l.defineIndex(&reader.file.Header, target.Table, definition); err != nil {
 			return err
 		}
