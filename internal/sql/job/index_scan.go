@@ -24,8 +24,8 @@ const (
 	minSortBytes, maxSortBytes = 1 << 20, 1 << 30
 	// maxBufferBytes limits what one worker sorts at a time.
 	maxBufferBytes = 16 << 20
-	// maxRoundTime limits the scanning that a leader change can waste.
-	maxRoundTime = 4 * time.Second
+	// The length of a round limits the scanning that a leader change can waste. After one, it doubles between these bounds.
+	minRoundTime, maxRoundTime = 250 * time.Millisecond, 8 * time.Second
 )
 
 // tableScan divides the rows after a key among workers, which sort their entries into runs in memory.
@@ -62,12 +62,12 @@ func (s *tableScan) acquireMemory() error {
 
 func (s *tableScan) releaseMemory() { s.job.manager.database.SessionMemory.Release(int64(s.sortBytes)) }
 
-// scanRound returns the runs of the next rows, once they fill the memory, the table ends or maxRoundTime has passed.
-func (s *tableScan) scanRound() ([]sorter.Run, error) {
+// scanRound returns the runs of the next rows, once they fill the memory, the table ends or roundTime has passed.
+func (s *tableScan) scanRound(roundTime time.Duration) ([]sorter.Run, error) {
 	const bytesPerWorker, guaranteedShare = 16 << 20, 4
 	s.workerCount, s.runs = max(min(scheduler.GetProcessorCount(), s.sortBytes/bytesPerWorker), 1), nil
 	s.runBytes.Store(0)
-	deadline := time.Now().Add(maxRoundTime)
+	deadline := time.Now().Add(roundTime)
 	var group errgroup.Group
 	var hasFailed atomic.Bool
 	for index := range s.workerCount {

@@ -18,7 +18,7 @@ const runBlockBytes = 32 << 10
 // treeBuild fills a hidden b-tree with the entries of an index, and continues where an earlier leader has stopped.
 //
 // Workers scan the table in ranges, each on the latest version, and sort the entries in memory. If they do not all
-// fit, or the scan takes long, each round's entries are stored as a run. The runs are then merged, and appended to
+// fit, the scan takes long or a leader has changed, each round's entries are stored as a run. The runs are then merged, and appended to
 // the b-tree. If the table changes meanwhile, the result lacks or has entries only for rows that are in the log of set.
 type treeBuild struct {
 	*job
@@ -82,16 +82,21 @@ func (b *treeBuild) run() error {
 	}
 	defer scan.releaseMemory()
 	var runs []sorter.Run
-	for !scan.hasEnded {
+	isResumed, roundTime := slices.Contains(b.epoch.getStagedSets().inherited, b.set), maxRoundTime
+	if isResumed {
+		roundTime = minRoundTime
+	}
+	for ; !scan.hasEnded; roundTime = min(2*roundTime, maxRoundTime) {
 		scan.onRange(int(scan.entryCount.Load()))
 		var err error
-		if runs, err = scan.scanRound(); err != nil {
+		if runs, err = scan.scanRound(roundTime); err != nil {
 			return err
 		}
-		if !scan.hasEnded {
+		if !scan.hasEnded || isResumed {
 			if err := b.storeRun(runs, scan); err != nil {
 				return err
 			}
+			runs = nil
 		}
 	}
 	return b.mergeRuns(reader, runs, int(scan.entryCount.Load()))
@@ -131,7 +136,7 @@ func (b *treeBuild) storeRun(runs []sorter.Run, scan *tableScan) error {
 				return err
 			})
 			if hasEnded && err == nil {
-				b.progress.ScannedKey, b.progress.EntryCount = btree.AppendRecord(nil, scan.lastKey), scan.entryCount.Load()
+				b.progress.ScannedKey, b.progress.IsScanned, b.progress.EntryCount = btree.AppendRecord(nil, scan.lastKey), scan.hasEnded, scan.entryCount.Load()
 				if extent[0] != 0 {
 					b.progress.Runs = append(slices.Clip(b.progress.Runs), extent)
 				}

@@ -155,4 +155,3 @@ func TestIndexBuildRefusesWhatSQLiteRefuses(t *testing.T) {
 		requireEqual(t, node.queryInteger(countHiddenSQL), 0)
 	}
 }
-
