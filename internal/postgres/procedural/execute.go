@@ -107,6 +107,8 @@ func declareVariable(f *frame, d *declaration, label string) error {
 	var initial query.Value
 	if err == nil && d.initial != nil {
 		initial, _, err = f.evaluate(d.initial, declared)
+	} else if err == nil {
+		_, err = f.runner.getValues().ConvertToDomain(declared.Type, initial)
 	}
 	if err != nil {
 		return err

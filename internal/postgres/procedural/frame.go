@@ -248,6 +248,11 @@ func (f *frame) assignRow(d destination, columns []ir.Column, row []query.Value)
 		copy(v.values, row)
 		return nil
 	}
+	for _, missing := range d.types[min(len(row), len(d.types)):] {
+		if _, err := f.runner.getValues().ConvertToDomain(missing.Type, query.Value{}); err != nil {
+			return err
+		}
+	}
 	row = append(row, make([]query.Value, len(d.places))...)
 	for index, p := range d.places {
 		if err := f.variables.setValue(f.runner.getValues(), p, row[index]); err != nil {

@@ -32,11 +32,15 @@ func (r *binaryReader) readValue(c *Context, t *Type) (Value, error) {
 	case r.isMalformed || length < -1 || length > len(r.rest):
 		return Value{}, newBinaryError(t)
 	case length == -1:
-		return Value{}, nil
+		return c.ConvertToDomain(t, Value{})
 	}
 	content := r.rest[:length]
 	r.rest = r.rest[length:]
-	return t.ParseBinary(c, content)
+	value, err := t.ParseBinary(c, content)
+	if err != nil {
+		return Value{}, err
+	}
+	return c.ConvertToDomain(t, value)
 }
 
 // appendBinaryValue is the inverse of readValue.

@@ -261,7 +261,10 @@ func (p *arrayParser) parseElement() (err error) {
 	case isQuoted && len(p.rest) > 0 && p.rest[0] != ',' && p.rest[0] != '}' && !isSpace(p.rest[0]):
 		return p.newError("Incorrectly quoted array element.")
 	case !isBare || !bytes.EqualFold(text, []byte("NULL")):
-		element, err = p.elementType.codec.parseText(p.context, p.elementType, text)
+		element, err = p.elementType.codec.parseText(p.context, p.elementType.GetBase(), text)
+	}
+	if err == nil {
+		element, err = p.context.ConvertToDomain(p.elementType, element)
 	}
 	p.elements = AppendPacked(p.elements, element)
 	return cmp.Or(err, CheckSize(len(p.elements)))

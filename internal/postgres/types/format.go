@@ -145,3 +145,12 @@ func checkOutputSize(output []byte) error {
 	}
 	return nil
 }
+
+// checkItemCount bounds the pairs of an hstore and the ranges of a multirange in an input. Decoded, they take about 20 times their text.
+func checkItemCount(t *Type, count int) error {
+	const maxItemCount = 1 << 18
+	if count > maxItemCount {
+		return query.NewSQLError(sqlstate.ProgramLimitExceeded, "an input of type %s exceeds the limit of %d items", t, maxItemCount)
+	}
+	return nil
+}

@@ -2,6 +2,7 @@ package types
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"quorate/internal/postgres/jsonb"
@@ -70,7 +71,7 @@ func cutHstoreWord(input []byte, terminator byte) (word, rest []byte, isValid bo
 	return word, nil, !isQuoted
 }
 
-func parseHstoreText(_ *Context, _ *Type, input []byte) (Value, error) {
+func parseHstoreText(_ *Context, t *Type, input []byte) (Value, error) {
 	var pairs []Value
 	for rest := trimLeadingSpace(input); len(rest) > 0; {
 		key, afterKey, isKeyValid := cutHstoreWord(rest, '=')
@@ -79,6 +80,9 @@ func parseHstoreText(_ *Context, _ *Type, input []byte) (Value, error) {
 		word, afterValue, isValueValid := cutHstoreWord(afterArrow, ',')
 		if !isKeyValid || !hasArrow || !isValueValid || len(afterValue) > 0 && afterValue[0] != ',' {
 			return Value{}, query.NewSQLError(sqlstate.SyntaxError, `syntax error in hstore, near "%s"`, abbreviateInput(rest))
+		}
+		if err := checkItemCount(t, len(pairs)/2+1); err != nil {
+			return Value{}, err
 		}
 		value := query.NewTextBytes(word)
 		if afterArrow[0] != '"' && bytes.EqualFold(word, []byte("null")) {
@@ -108,7 +112,7 @@ func parseHstoreBinary(c *Context, t *Type, input []byte) (Value, error) {
 	var pairs []Value
 	for range 2 * int(uint32(reader.readInt32())) {
 		value, err := reader.readValue(c, Text)
-		if err != nil {
+		if err = cmp.Or(err, checkItemCount(t, len(pairs)/2+1)); err != nil {
 			return Value{}, err
 		}
 		pairs = append(pairs, value)

@@ -2,6 +2,7 @@ package types
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"quorate/internal/query"
@@ -101,7 +102,7 @@ func parseMultirangeText(c *Context, t *Type, input []byte) (Value, error) {
 			return Value{}, newMalformedRangeError("multirange", input)
 		}
 		converted, err := literal.convert(c, t.Range)
-		if err != nil {
+		if err = cmp.Or(err, checkItemCount(t, len(ranges)+1)); err != nil {
 			return Value{}, err
 		}
 		ranges, rest = append(ranges, converted...), trimSpace(next)
@@ -204,7 +205,7 @@ func parseMultirangeBinary(c *Context, t *Type, input []byte) (Value, error) {
 		if err == nil && element.Kind() == query.KindNull {
 			err = newBinaryError(t)
 		}
-		if err != nil {
+		if err = cmp.Or(err, checkItemCount(t, len(ranges)+1)); err != nil {
 			return Value{}, err
 		}
 		ranges = t.Range.DecodeRanges(ranges, element)

@@ -76,15 +76,18 @@ func parseRecordText(c *Context, t *Type, input []byte) (Value, error) {
 			return Value{}, malformed
 		}
 		var value Value
+		var err error
 		if rest, separator = rest[1:], ','; rest[0] != ',' && rest[0] != ')' {
 			var text []byte
-			var err error
 			if text, rest = cutQuotedField(rest, ",)"); len(rest) == 0 {
 				return Value{}, malformed
 			}
 			if value, err = field.Type.ParseTextWithModifier(c, text, field.Modifier); err != nil {
 				return Value{}, err
 			}
+		}
+		if value, err = c.ConvertToDomain(field.Type, value); err != nil {
+			return Value{}, err
 		}
 		encoded = AppendRecordField(encoded, field.Type, []byte(field.Name), value)
 	}

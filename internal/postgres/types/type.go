@@ -134,7 +134,8 @@ func NewEnum(names UserType, labels []EnumLabel) *Type {
 	return names.complete(Type{Length: 4, Kind: KindEnum, Category: CategoryEnum, Labels: labels, Storage: query.KindReal, codec: enumCodec})
 }
 
-// NewDomain returns a domain over base with its array type. Its formats do not check the domain's constraints.
+// NewDomain returns a domain over base with its array type. Only the formats of an array or record check the
+// domain's constraints; see Context.ConvertToDomain.
 func NewDomain(names UserType, base *Type, modifier Modifier) *Type {
 	base = base.GetBase()
 	return names.complete(Type{Length: base.Length, Kind: KindDomain, Category: base.Category, CollationOID: base.CollationOID,

@@ -1,0 +1,13 @@
+CREATE DOMAIN positive AS numeric(4, 1) CHECK (VALUE > 0);
+CREATE DOMAIN required AS text NOT NULL;
+CREATE TABLE entry (price positive, name required);
+SELECT '(1.26,a)'::entry, '{"(2,b)"}'::entry[];
+SELECT '(-1,a)'::entry;
+SELECT '{"(1,)"}'::entry[];
+DO $$ DECLARE x required; BEGIN NULL; END $$;
+DO $$ DECLARE x required := 'a'; BEGIN SELECT name INTO x FROM entry; END $$;
+DO $$ DECLARE x positive; BEGIN SELECT price INTO x FROM entry; END $$;
+CREATE FUNCTION count_depth() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO entry VALUES (pg_trigger_depth(), 'nested'); RETURN NULL; END $$;
+CREATE TRIGGER repeat AFTER INSERT ON entry FOR EACH ROW WHEN (pg_trigger_depth() < 2) EXECUTE FUNCTION count_depth();
+INSERT INTO entry VALUES (9, 'first');
+SELECT *, pg_trigger_depth() FROM entry ORDER BY price;
