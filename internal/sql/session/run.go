@@ -146,7 +146,7 @@ func (r *scriptRun) runStatement(statement *preparedStatement, sql string) error
 	if err := r.adjustSavepoint(statement); err != nil {
 		return err
 	}
-	if s.transaction.traits&TraitStateful != 0 {
+	if s.transaction.traits&TraitStateful != 0 && !r.isApplication { // An application runs without foreign keys.
 		defer s.restoreForeignKeys()
 		if err := s.adjustForeignKeys(statement); err != nil {
 			return err
