@@ -34,7 +34,7 @@ func analyzeAssignments(s *scope, target *ir.Source, nodes []*ast.Node) (assignm
 		case item.Indirection != nil:
 			assignments = append(assignments, ir.Assignment{Index: index, Value: assignPart(s, target.NewRef(index), item.Indirection, value, item.Name)})
 		case value == nil:
-			assignments = append(assignments, ir.Assignment{Index: index, Value: buildDefault(s, column)})
+			assignments = append(assignments, ir.Assignment{Index: index, Value: buildDefault(s, s.view.findDefaultSource(column))})
 		default:
 			assignments = append(assignments, ir.Assignment{Index: index, Value: coerceToColumn(s, value, target.Columns[index].Typed, column.Name)})
 		}

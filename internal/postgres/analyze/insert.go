@@ -110,7 +110,7 @@ func (b *rowBuilder) buildRow(values []ir.Expr) []ir.Expr {
 	for index, column := range b.stored {
 		if row[index] = byNumber[column.Number]; row[index] == nil {
 			if b.defaults[index] == nil {
-				b.defaults[index] = buildDefault(b.scope, column)
+				b.defaults[index] = buildDefault(b.scope, b.scope.view.findDefaultSource(column))
 			}
 			row[index] = b.defaults[index]
 		} else if ir.IsPartAssignment(row[index]) {

@@ -75,6 +75,14 @@ func (v *writtenView) listFilters() []ir.Expr {
 	return v.filters
 }
 
+// findDefaultSource returns the column whose default applies to column of the table: a partition has its own. v may be nil.
+func (v *writtenView) findDefaultSource(column *catalog.Column) *catalog.Column {
+	if v != nil && v.relations[len(v.relations)-1].Bound != nil {
+		return v.relations[len(v.relations)-1].GetColumn(column.Number)
+	}
+	return column
+}
+
 // addViewFilters restricts condition, which may be nil, to the rows of the view that s writes.
 func addViewFilters(s *scope, condition ir.Expr) ir.Expr {
 	if filters := s.view.listFilters(); filters != nil {
