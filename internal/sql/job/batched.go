@@ -111,7 +111,7 @@ func (r *batchedRun) runBatch() (isFinished bool, _ error) {
 		return false, r.runStep(func(head *writer.Head) error { return r.startTracking(head, plan.next) })
 	}
 	hadBacklog := false
-	err = r.runSharedStep(func(head *writer.Head) (err error) {
+	err = r.runSharedStep(0, func(head *writer.Head) (err error) {
 		if hadBacklog, err = r.reduceBacklog(head); !hadBacklog {
 			isFinished, err = r.commitBatch(head, plan)
 		}

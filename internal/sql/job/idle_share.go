@@ -68,7 +68,8 @@ func (j *job) waitForSharedSteps(remainingCount int) error {
 }
 
 // runSharedStep returns the result of run as soon as that has executed. A step commits only if all earlier ones do.
-func (j *job) runSharedStep(run func(*writer.Head) error) error {
+// pageCount, if it is known, is the number of pages that it writes, which also occupy the pipeline after the writer.
+func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
 	s := &j.share
 	if err := j.waitForSharedSteps(maxPipelinedStepCount - 1); err != nil {
 		return err
@@ -109,7 +110,7 @@ func (j *job) runSharedStep(run func(*writer.Head) error) error {
 	if earliest := startTime.Add(-maxPauseCredit); s.nextStartTime.Before(earliest) {
 		s.nextStartTime = earliest
 	}
-	s.nextStartTime = s.nextStartTime.Add(time.Duration(float64(j.pacer.executionTime) / s.getShare()))
+	s.nextStartTime = s.nextStartTime.Add(time.Duration(float64(max(j.pacer.executionTime, time.Duration(pageCount)*pageTime)) / s.getShare()))
 	return runError
 }
 

@@ -158,7 +158,7 @@ func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value
 	keys = slices.SortedFunc(slices.Values(keys), table.statement.getTarget().key.newOrder())
 	k.loadBatchPages(table.statement, keys, k.newCommand)
 	command := k.newCommand(restrictToKeys(table.statement, keys))
-	err = k.runSharedStep(func(head *writer.Head) (err error) {
+	err = k.runSharedStep(0, func(head *writer.Head) (err error) {
 		if head.SchemaVersion() != k.schemaVersion { // The retention may have ended.
 			return errConflict
 		}

@@ -71,7 +71,7 @@ func (w *workspace) storeNewPages(current phase, numbers []uint32) error {
 		if w.head != nil {
 			return w.writePages(w.head, chunk, pages)
 		}
-		return w.job.runPacedStep(func(head *writer.Head) error { return w.writePages(head, chunk, pages) })
+		return w.job.runSharedStep(len(chunk), func(head *writer.Head) error { return w.writePages(head, chunk, pages) })
 	})
 }
 
@@ -109,7 +109,7 @@ func (j *job) releaseReservation(reservation *writer.Reservation, written *bitse
 		if err := j.manager.database.PrefetchPages(chunk); err != nil {
 			return err
 		}
-		return j.runPacedStep(func(head *writer.Head) error { return erasePages(head, chunk) })
+		return j.runSharedStep(len(chunk), func(head *writer.Head) error { return erasePages(head, chunk) })
 	})
 	if err != nil || len(reservation.Trunks) == 0 {
 		return err
