@@ -27,7 +27,15 @@ type expiringNode struct {
 }
 
 func newExpiringNode(t *testing.T, setup ...string) *expiringNode {
-	n := &expiringNode{jobNode: newJobNode(t, setup...)}
+	node := startExpiry(newJobNode(t), 0)
+	node.mustExecute(setup...)
+	return node
+}
+
+// startExpiry must precede the first declaration, which the real clock would enforce.
+func startExpiry(node *jobNode, offset int64) *expiringNode {
+	n := &expiringNode{jobNode: node}
+	n.offset.Store(offset)
 	n.StopWriter()
 	n.Jobs.Close()
 	n.Jobs.ExpiryInterval = 5 * time.Millisecond
