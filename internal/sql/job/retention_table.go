@@ -11,6 +11,7 @@ import (
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/writer"
+	"quorate/internal/storage/diskspace"
 )
 
 const (
@@ -142,7 +143,7 @@ func (k *retentionKeeper) deleteRows(table *expiringTable, pace *expiryPace) err
 			continue
 		case writer.IsRowLocked(err) || sqlstate.ConvertError(err).Code == sqlstate.LockNotAvailable:
 			refusalCount++
-		case query.GetClass(err) == query.ClassOverloaded:
+		case isTemporaryRefusal(err):
 			table.setError(err.Error())
 			return nil
 		default:
@@ -152,6 +153,12 @@ func (k *retentionKeeper) deleteRows(table *expiringTable, pace *expiryPace) err
 		table.keys, pace.doneCount = table.keys[len(keys):], pace.doneCount+len(keys)
 	}
 	return nil
+}
+
+// isTemporaryRefusal reports whether err says nothing about the rows of a batch.
+func isTemporaryRefusal(err error) bool {
+	class := query.GetClass(err)
+	return class == query.ClassOverloaded || class == query.ClassUnavailable || diskspace.IsFullError(query.ConvertError(err))
 }
 
 func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value) (deletedCount int64, err error) {

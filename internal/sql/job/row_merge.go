@@ -73,10 +73,10 @@ func (a *writeAttempt) mergeRows(outcome writer.Outcome) (result writer.Result, 
 	case err == nil || refusal != nil && refusal.Class == query.ClassOutcomeUnknown:
 	case a.workspace.isOutOfSpace || refusal != nil && diskspace.IsFullError(refusal):
 		err = errUnsupported // The writer needs no second copy of the pages.
-	case errors.Is(err, errUnsupported):
-		err = errConflict
-	case errors.Is(err, errConflict) && a.conflictCount == 0 && m.scope.isKnown:
-		a.lockedRows, a.changedSources = a.footprint, m.scope.changedTables
+	case errors.Is(err, errUnsupported) || errors.Is(err, errConflict):
+		if err = errConflict; a.conflictCount == 0 { // Any lock also makes schema changes wait.
+			a.lockedRows, a.changedSources = a.footprint, m.scope.changedTables
+		}
 	}
 	return result, err
 }

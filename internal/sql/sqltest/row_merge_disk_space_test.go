@@ -16,6 +16,7 @@ func newNodeWithBudget(t *testing.T, setup ...string) (*jobNode, *diskspace.Grow
 	node.testNode = openTestNodeWithCache(t, 16<<20, options)
 	node.mustExecute(setup...)
 	node.waitForCleanup()
+	clear(node.phaseCounts)
 	return node, budget
 }
 
