@@ -24,10 +24,19 @@ each step waiting for the previous one. The target is twice the transfer limit o
 | 16 steps are in flight. The leader runs them in order of their offsets, and the sender repeats one that a leader refused as early | The replicated state still accepts only the next offset, so no hole can arise, and a leader of 0.5.0 needs no change |
 | Steps are compressed only between nodes | On the leader they were encoded and decoded at once |
 | Large changes are encoded on up to eight goroutines, and a dense new page skips the attempt at a patch | The proposer took 12% of the time of all nodes, 4.6% of it in such attempts |
-| The log stores a full record as it is, after one that compression shrank by under a quarter | Compressing compressed pages took 10%, on the goroutine that syncs |
+| An urgent checkpoint keeps 1 MiB in the device's queue instead of waiting for each 256 KiB | Once the cache is full, the writer waited 42% of the time for the checkpoint, and that 34% for the device. Into one node with 900 MiB, nine runs each took 2.0 to 2.5 s against 2.3 to 3.0 |
 
-The first three together took a backup of 754 MB into three nodes on four cores from 17.0 to 6.3 s. The last two gave 6.1 s there, which is within the noise:
-those cores are saturated, and a quarter of the time is the first touch of memory. They remove serial steps, and their own gain on a large machine is not measured.
+The first three together took a backup of 754 MB into three nodes on four cores from 17.0 to 6.3 s. The fourth gave 6.1 s there, which is within the noise:
+those cores are saturated, and a quarter of the time is the first touch of memory. It removes a serial step, and its own gain on a large machine is not measured.
+
+The log spends 10% of the time on compressing pages that are already compressed, so we made it skip such records. That was wrong, and is reverted: the second pass saves a quarter.
+
+| Encoding of 128 freight pages | Bytes a page | µs a page |
+|---|---|---|
+| S2 of each page, as in a changeset | 2,333 | 7.3 |
+| S2 of those results, as in the log | 1,746 | 4.9 more |
+| S2 of all at once | 1,806 | 7.0 |
+| Zstandard of all at once | 1,311 | 26 |
 
 A damaged backup now reaches the staging space before it is refused. Clients see no change, but it supersedes an earlier unfinished restore, and its pages
 pass through the log and the archive. A backup without a trailer is read back from the staged pages and imported like a foreign file.

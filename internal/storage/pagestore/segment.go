@@ -20,6 +20,8 @@ const (
 	// writeStepBytes is the most data that the store has in the device's queue, and therefore the most
 	// that an fdatasync of another file waits for.
 	writeStepBytes = 256 << 10
+	// urgentQueueBytes replaces it while the writer waits for the flush, which then encodes while the device writes.
+	urgentQueueBytes = 1 << 20
 	// removalStepBytes is the most space that one call frees. Freeing a whole segment at once stalls the
 	// log's syncs for several milliseconds (journal/decisions/background-work.md).
 	removalStepBytes = 2 << 20
@@ -161,7 +163,8 @@ func (s *segmentSet) createSegment() (created *segment, err error) {
 	return created, err
 }
 
-// writeBuffer writes the buffered records and waits until the device has received them.
+// writeBuffer writes the buffered records, and waits until the device has received them or, if the flush is urgent,
+// all but the last urgentQueueBytes of the segment.
 func (s *segmentSet) writeBuffer(ctx context.Context) error {
 	if len(s.buffer) == 0 {
 		return s.failure
@@ -180,6 +183,12 @@ func (s *segmentSet) writeBuffer(ctx context.Context) error {
 	s.active.size, s.buffer = offset+length, s.buffer[:0]
 	s.store.counters.diskBytes.Add(length)
 	s.store.counters.writtenBytes.Add(length)
+	if s.store.isUrgent() {
+		filesystem.StartWriteBack(s.active.file, offset, length)
+		if offset -= urgentQueueBytes; offset < 0 {
+			return nil
+		}
+	}
 	return s.runWrite(func() error { return s.active.file.WriteBack(offset, length) })
 }
 
