@@ -16,9 +16,6 @@ const (
 	recordDataSize = 256 << 10
 	// minCompressedSize is the smallest payload that is compressed (journal/decisions/log-commit-path.md).
 	minCompressedSize = 512
-	// After a full record that compression shrinks by less than a quarter, the next skippedRecordCount full ones are
-	// stored as they are. They hold compressed pages (journal/decisions/restore.md).
-	skippedRecordCount = 31
 	// maxReusedBufferSize keeps one large group from holding memory after it is written.
 	maxReusedBufferSize = 4 << 20
 )
@@ -32,14 +29,12 @@ type groupEncoder struct {
 	payload []byte
 	output  []byte
 	headers []recordHeader
-	// remainingSkipCount counts down from skippedRecordCount.
-	remainingSkipCount int
 }
 
 // releaseGroup drops the references to the group's entries and any oversized buffer.
 func (e *groupEncoder) releaseGroup() {
 	if cap(e.output) > maxReusedBufferSize {
-		*e = groupEncoder{remainingSkipCount: e.remainingSkipCount}
+		*e = groupEncoder{}
 		return
 	}
 	clear(e.merged.Entries)
@@ -100,16 +95,9 @@ func (e *groupEncoder) encodeRecord(firstIndex raft.Index, flags uint32) error {
 	payloadOffset := headerOffset + recordHeaderSize
 	e.output = slices.Grow(e.output, recordHeaderSize+s2.MaxEncodedLen(len(e.payload)))
 	stored := e.output[payloadOffset:cap(e.output)]
-	isFull := len(e.payload) >= recordDataSize
-	if len(e.payload) >= minCompressedSize && (!isFull || e.remainingSkipCount == 0) {
+	if len(e.payload) >= minCompressedSize {
 		stored, flags = s2.Encode(stored, e.payload), flags|flagCompressed
-		if isFull && 4*len(stored) > 3*len(e.payload) {
-			e.remainingSkipCount = skippedRecordCount
-		}
 	} else {
-		if isFull {
-			e.remainingSkipCount--
-		}
 		stored = stored[:copy(stored, e.payload)]
 	}
 	e.output = e.output[:payloadOffset+len(stored)]
