@@ -179,9 +179,11 @@ func (n *Node) createRouter() {
 	n.machine.Transactions.WaitForOrigins = n.locks.waitForLockOrigins
 }
 
+const feedDirectoryName = "feed"
+
 func (n *Node) openChangeFeed() (err error) {
 	n.Changes, err = changefeed.Open(changefeed.Config{
-		Self: n.self.Incarnation(), Directory: filepath.Join(n.config.DataDirectory, "feed"), Replicator: n.replicator, Machine: n.machine, Router: n.router,
+		Self: n.self.Incarnation(), Directory: filepath.Join(n.config.DataDirectory, feedDirectoryName), Replicator: n.replicator, Machine: n.machine, Router: n.router,
 		MaxRetainedBytes: n.config.MaxFeedBytes, GetHeadroomBytes: func() int64 { return n.disks.status.Load().HeadroomBytes },
 		GetPeerClient: n.getRelayClient, WaitForLeaderState: n.waitForLeaderState, Logger: n.config.Logger,
 	})

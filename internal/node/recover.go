@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"quorate/api"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/node/archiver"
+	"quorate/internal/node/changefeed"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/storage/diskspace"
 	"quorate/internal/storage/filesystem"
@@ -105,7 +107,11 @@ func Recover(
 	defer func() { err = errors.Join(err, store.Close()) }()
 	clusterID = api.NewRecoveredClusterID(survivor.ClusterID)
 	var write raft.Write
-	err = statemachine.Recover(ctx, options, store, store.Restored, func(last raft.Base) ([]byte, error) {
+	recordChanges := func(machine *statemachine.Machine) (stop func()) {
+		usage, _ := diskspace.MeasureUsage(dataDirectory) // Without a result, only small batches are kept.
+		return changefeed.RecordOffline(filepath.Join(dataDirectory, feedDirectoryName), machine, usage.HeadroomBytes()/2, logger)
+	}
+	err = statemachine.Recover(ctx, options, store, store.Restored, recordChanges, func(last raft.Base) ([]byte, error) {
 		self := &membership.Process{NodeID: config.NodeID, Lineage: store.Lineage}
 		if write, err = replica.BuildRecovery(self, last, store.Restored.HardState.Term, clusterID, time.Now(), replacedIDs...); err != nil {
 			return nil, err

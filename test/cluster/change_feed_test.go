@@ -160,8 +160,10 @@ func TestFeedDeliversEachChangeOnceThroughWipesOfEveryNode(t *testing.T) {
 }
 
 func TestFeedSurvivesAPowerFailureOfAllNodes(t *testing.T) {
-	for _, nodeCount := range []int{1, 3} {
-		f := startAccountFixture(t, localcluster.Options{NodeCount: nodeCount, ServeArguments: []string{"--checkpoint-interval=200ms"}})
+	frequentCheckpoints := []string{"--checkpoint-interval=200ms"}
+	// Without a checkpoint, a node applies the creation of the slot again.
+	for _, options := range []localcluster.Options{{NodeCount: 1}, {NodeCount: 1, ServeArguments: frequentCheckpoints}, {NodeCount: 3, ServeArguments: frequentCheckpoints}} {
+		f := startAccountFixture(t, options)
 		mirror := &accountMirror{}
 		stopFollowing := f.followAccounts(mirror)
 		f.waitForMirror(mirror)
@@ -279,4 +281,35 @@ func TestChangesCommandPrintsTheRowsOfAPostgresDatabase(t *testing.T) {
 	expectBatch(`"truncate"`)
 	runSQL("DROP TABLE invoices")
 	expectBatch(`{"type":"drop","schema":"public","table":"invoices"}`)
+}
+
+func TestFeedContinuesAfterARecoveryOnlyFromPositionsThatSurvived(t *testing.T) {
+	f := startAccountFixture(t, localcluster.Options{NodeCount: 3})
+	survivor, retained, lost := f.Nodes()[2], &accountMirror{}, &accountMirror{}
+	follow := func(mirror *accountMirror) {
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		go func() { f.waitForMirror(mirror); cancel() }()
+		err := f.client.FollowChanges(ctx, client.FeedOptions{Slot: "mirror", After: mirror.position, HasSnapshot: true, DisableConfirmation: true}, mirror.applyChange)
+		if ctx.Err() == nil {
+			t.Fatalf("the stream ended: %v", err)
+		}
+	}
+	follow(retained)
+	require.NoError(t, f.transferAmount(f.ctx))
+	_, err := f.client.VerifyReplicas(f.ctx)
+	require.NoError(t, err)
+	survivor.Kill()
+	require.NoError(t, f.transferAmount(f.ctx))
+	follow(lost)
+	f.KillNodes()
+	f.recoverNode(survivor, true, "is now the only voter", "--force")
+	require.NoError(t, survivor.Start())
+	f.waitForState(survivor, api.StateLeader)
+	f.client = f.connectTo(survivor)
+	for range 20 { // The new history passes the index of the lost position.
+		require.NoError(t, f.transferAmount(f.ctx))
+	}
+	f.expectPositionLost(lost.position, "history")
+	follow(retained)
 }

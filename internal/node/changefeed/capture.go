@@ -2,17 +2,11 @@ package changefeed
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"quorate/internal/node/statemachine"
-	"quorate/internal/query/change"
 	"quorate/internal/sql/database"
-	"quorate/internal/sql/feed"
-	"quorate/internal/storage/feedlog"
 )
 
 const (
@@ -35,11 +29,8 @@ type capture struct {
 	isObserving  bool
 	isStopped    bool
 
-	// The other fields belong to run. writer is nil between two ranges.
-	decoder  *feed.Decoder
-	writer   *feedlog.Writer
-	slots    slotCache
-	warnings rate.Sometimes
+	// recorder belongs to run.
+	recorder *recorder
 }
 
 // syncRequest is due once the steps up to index are decoded.
@@ -55,7 +46,7 @@ func (c *capture) isLeaderWithPeers(memberCount int) bool {
 
 // NeedsChangesets implements statemachine.Observer.
 func (c *capture) NeedsChangesets(records database.Records) bool {
-	return len(records.SelectPrefix(database.SlotPrefix)) > 0 && (c.service.streamCount.Load() > 0 || !c.isLeaderWithPeers(minMemberCountWithoutLeader))
+	return hasSlots(records) && (c.service.streamCount.Load() > 0 || !c.isLeaderWithPeers(minMemberCountWithoutLeader))
 }
 
 // IsBehind implements statemachine.Observer. A follower that waits delays no commit. A leader skips steps instead, unless it is alone.
@@ -117,7 +108,6 @@ func (c *capture) Sync(ctx context.Context) {
 }
 
 func (c *capture) run(ctx context.Context) {
-	c.warnings.Interval = time.Minute
 	defer c.stop()
 	for idleTicks := time.Tick(maintenanceInterval); ; {
 		select {
@@ -132,7 +122,7 @@ func (c *capture) run(ctx context.Context) {
 }
 
 func (c *capture) stop() {
-	c.closeWriter()
+	c.recorder.closeWriter()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, step := range c.queue {
@@ -152,67 +142,19 @@ func (c *capture) decodeNextStep(ctx context.Context) bool {
 	c.mutex.Unlock()
 	switch {
 	case request.done != nil:
-		if c.writer != nil {
-			c.handleFailure(c.writer.Sync())
-		}
+		c.recorder.Sync(ctx)
 		close(request.done)
 		return true
 	case len(queue) == 0:
-		if !isObserving && c.writer != nil {
-			c.closeWriter()
-			c.decoder.Reset()
+		if !isObserving && c.recorder.writer != nil {
+			c.recorder.closeWriter()
+			c.recorder.decoder.Reset()
 		}
 		return false
 	}
-	c.handleFailure(c.decodeStep(ctx, &queue[0]))
-	releaseVersions(queue[0])
+	c.recorder.recordStep(ctx, &queue[0])
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue[0], c.queue = statemachine.Publication{}, c.queue[1:]
 	return true
-}
-
-func (c *capture) decodeStep(ctx context.Context, step *statemachine.Publication) error {
-	if c.writer != nil && (c.writer.LastIndex() != step.PreviousIndex || c.writer.Timeline() != step.Timeline) {
-		c.closeWriter()
-	}
-	if c.writer == nil {
-		c.writer = c.service.log.NewWriter(step.PreviousIndex, step.Timeline)
-		c.writer.GetMaxBatchBytes = c.service.getRetentionLimit
-	}
-	if step.After == nil {
-		return c.writer.WriteEvent(&change.Event{Kind: change.KindProgress, Index: step.Index})
-	}
-	return c.decoder.Decode(&feed.Step{
-		Index: step.Index, UnixMilliseconds: step.UnixMilliseconds, Before: step.Before, After: step.After, Targets: step.Targets,
-		Slots: c.slots.decodeSlots(step.Records),
-	}, func(event *change.Event) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		return c.writer.WriteEvent(event)
-	})
-}
-
-// handleFailure leaves a gap, which a peer may be able to fill.
-func (c *capture) handleFailure(err error) {
-	if err == nil {
-		return
-	}
-	if lastIndex := c.writer.LastIndex(); !errors.Is(err, context.Canceled) {
-		c.warnings.Do(func() {
-			c.service.config.Logger.Warn("this node's change feed has a gap", "after_index", lastIndex, "error", err)
-		})
-	}
-	c.closeWriter()
-}
-
-func (c *capture) closeWriter() {
-	if c.writer == nil {
-		return
-	}
-	if err := c.writer.Close(); err != nil {
-		c.warnings.Do(func() { c.service.config.Logger.Warn("storing the change feed failed", "error", err) })
-	}
-	c.writer = nil
 }

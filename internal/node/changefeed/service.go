@@ -25,7 +25,6 @@ import (
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/query/change"
 	"quorate/internal/service"
-	"quorate/internal/sql/feed"
 	"quorate/internal/storage/feedlog"
 	"quorate/internal/storage/filesystem"
 )
@@ -82,7 +81,7 @@ func Open(config Config) (_ *Service, err error) {
 			return nil, err
 		}
 	}
-	s.capture = capture{service: s, decoder: feed.NewDecoder(config.Machine.Database), hasWork: make(chan struct{}, 1)}
+	s.capture = capture{service: s, recorder: newRecorder(s.log, config.Machine, s.getRetentionLimit, config.Logger), hasWork: make(chan struct{}, 1)}
 	s.calls.changeSlot = router.RegisterLeaderMethod(config.Router, "change-slot-v1", router.Idempotent, s.applySlotChange)
 	s.calls.listCoverage = router.RegisterPeerMethod(config.Router, "feed-coverage-v1", s.answerCoverage)
 	s.calls.readSegment = router.RegisterPeerMethod(config.Router, "feed-segment-v1", s.answerSegmentRange)

@@ -105,6 +105,10 @@ func (s *Service) applySlotChange(ctx context.Context, request slotChange) (resu
 		}
 		return changed
 	})
+	if err == nil && refusal == nil && request.IsCreation {
+		// A node that applies many entries at once, as after a restart, publishes at this one. It so sees the slot before its changes.
+		_, err = s.config.Machine.Writer.RequestVerification(context.WithoutCancel(ctx))
+	}
 	if err != nil {
 		return change.Slot{}, err
 	}

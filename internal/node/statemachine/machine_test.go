@@ -101,7 +101,7 @@ func TestRecoverAppliesOnlyALogThatContinuesTheCheckpoint(t *testing.T) {
 		options, log := createCheckpoint(t, newLog(t, view, 3, "committed")), newLog(t, view, logTerm, "committed", "uncommitted")
 		restored, _ := log.describeLog()
 		var last raft.Base
-		require.NoError(t, Recover(t.Context(), options, log, restored, func(base raft.Base) ([]byte, error) {
+		require.NoError(t, Recover(t.Context(), options, log, restored, func(*Machine) func() { return func() {} }, func(base raft.Base) ([]byte, error) {
 			last = base
 			return base.View, nil
 		}))

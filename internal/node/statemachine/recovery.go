@@ -50,14 +50,16 @@ func CheckRecoverable(ctx context.Context, options Options, restored raft.Restor
 
 // Recover applies the log of a stopped node to its end, committed or not. It passes the
 // resulting position to rebase and checkpoints the database under the view that rebase returns.
+// observe may set an observer, and returns what ends it.
 func Recover(
-	ctx context.Context, options Options, log raft.LogReader, restored raft.Restored, rebase func(raft.Base) ([]byte, error),
+	ctx context.Context, options Options, log raft.LogReader, restored raft.Restored, observe func(*Machine) (stop func()), rebase func(raft.Base) ([]byte, error),
 ) (err error) {
 	m, err := openDatabase(options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.Close()) }()
+	defer observe(m)()
 	// The terms differ if a snapshot superseded the log just before the node stopped.
 	isContinued := getLogTerm(restored, m.local.position.Index) == m.local.position.Term
 	for isContinued && m.local.position.Index < restored.LastIndex {
