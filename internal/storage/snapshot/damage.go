@@ -58,7 +58,7 @@ func (h *groupHistory) verifyAnswer(group *pagestore.IncomingGroup, reply *messa
 			pages[position] = held
 		}
 	}
-	if slices.ContainsFunc(pages, func(page pagestore.StoredPage) bool { return page.IsUnreadable && !(page.IsLost && isLastSource) }) {
+	if slices.ContainsFunc(pages, func(page pagestore.StoredPage) bool { return page.IsUnreadable && (!page.IsLost || !isLastSource) }) {
 		for position := range pages {
 			pages[position].Record = slices.Clone(pages[position].Record)
 		}
