@@ -153,10 +153,12 @@ func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.E
 	search := planSearch(r, from, source, isVirtual, terms)
 	switch {
 	case isLateral || needsMarker && ir.GetUsage(source.Functions...).References(from.sources...):
-		// SQLite may be able to search with the conditions on the subquery's result.
+		// SQLite may be able to search with the conditions on the subquery's result. Without a table to search, they would
+		// only tie it to more sources.
+		readsTables := source.Query != nil && source.Query.GetUsage().Sources != nil
 		filters := slices.DeleteFunc(slices.Clone(terms), func(term ir.Expr) bool {
 			usage := ir.GetUsage(term)
-			return usage.IsVolatile || usage.Sources != nil || !usage.References(source) || slices.ContainsFunc(usage.FreeSources, func(other *ir.Source) bool {
+			return !readsTables || usage.IsVolatile || usage.Sources != nil || !usage.References(source) || slices.ContainsFunc(usage.FreeSources, func(other *ir.Source) bool {
 				return other != source && (!slices.Contains(from.placed, other) || slices.Contains(from.nullable, other))
 			})
 		})

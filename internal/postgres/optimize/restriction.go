@@ -10,6 +10,9 @@ import (
 // columns, or for a column that equals one.
 func distributeRestrictions(source *ir.Source, terms []ir.Expr, _ *ir.Expr) {
 	q := GetInlinedQuery(source)
+	if q != nil && source.IsLateral {
+		distributeJoinTerms(source, terms)
+	}
 	if q == nil || !hasBlockingPhase(q) {
 		return
 	}
@@ -27,6 +30,23 @@ func distributeRestrictions(source *ir.Source, terms []ir.Expr, _ *ir.Expr) {
 					return replaceOperand(term, index, &ir.Cast{Typed: getOperandType(term, index), Operand: key, Method: ir.CastRelabel})
 				})
 			}
+		}
+	}
+}
+
+// distributeJoinTerms copies into a lateral subquery the equalities of its columns with the sources that it reads.
+func distributeJoinTerms(source *ir.Source, terms []ir.Expr) {
+	usage := source.Query.GetUsage()
+	for _, term := range terms {
+		for _, c := range ListComparisons([]*ir.Source{source}, []ir.Expr{term}) {
+			column := ir.AsColumn(c.Key)
+			if !c.IsEquality || column == nil || c.ValueSources == nil || ir.Contains(c.Value, ir.IsSubquery) ||
+				slices.ContainsFunc(c.ValueSources, func(other *ir.Source) bool { return !usage.References(other) }) {
+				continue
+			}
+			restrictQuery(source.Query, column.Index, func(key ir.Expr) ir.Expr {
+				return replaceOperand(term, slices.Index(term.(*ir.Call).Arguments, c.Key), &ir.Cast{Typed: c.Key.GetType(), Operand: key, Method: ir.CastRelabel})
+			})
 		}
 	}
 }

@@ -84,3 +84,5 @@ MERGE INTO b USING a ON a.k = b.k WHEN MATCHED THEN UPDATE SET n = a.n WHEN NOT 
 SELECT count(*) FROM a WHERE ts IN (SELECT d FROM b);
 SELECT count(*) FROM a LEFT JOIN jobs ON state = 'done' AND queued + 0 = a.k;
 SELECT count(*) FROM a LEFT JOIN keyed ON day > '2000-01-01' AND state = a.t;
+SELECT count(*) FROM a LEFT JOIN LATERAL (SELECT a.j + b.k AS total, b.t FROM b) x ON x.t = a.t;
+SELECT count(*) FROM a, b JOIN LATERAL (VALUES (a.id), (-1)) v (x) ON b.id = v.x;
