@@ -54,6 +54,7 @@ type findings struct {
 	usesReservedName bool
 	// usesStagedTable marks the use of a hidden object of a load or an index build.
 	usesStagedTable bool
+	checksIntegrity bool
 	// readsPageCounts marks the PRAGMAs page_count and freelist_count.
 	readsPageCounts bool
 	// scopedPragma names a PRAGMA whose effect ends with the transaction.
@@ -97,7 +98,12 @@ func (a *authorizer) Authorize(action sqlite.Action, first, second, database str
 	if a.isTrusted {
 		return sqlite.Allow
 	}
-	a.findings.recordReservedName(action, first, second)
+	if action == sqlite.ActionPragma {
+		a.findings.checksIntegrity = strings.EqualFold(first, "integrity_check") || strings.EqualFold(first, "quick_check")
+	}
+	if action != sqlite.ActionFunction || !a.findings.checksIntegrity { // The check evaluates the expressions of every table.
+		a.findings.recordReservedName(action, first, second)
+	}
 	const actionReindex = 27
 	if action == actionReindex && staged.IsHiddenName(first) { // REINDEX would empty the b-tree of a running build.
 		return sqlite.Ignore
