@@ -15,6 +15,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [batched-reads](decisions/batched-reads.md) | Batched reads, and checkpoints that read nothing | current |
 | [benchmark-conditions](decisions/benchmark-conditions.md) | Benchmarking under the users' conditions | current |
 | [catch-up](decisions/catch-up.md) | Catching up without slowing clients | superseded |
+| [change-feed](decisions/change-feed.md) | Followers derive the change feed from pages, and copy each other's gaps | current |
 | [ci-time](decisions/ci-time.md) | The duration of CI, and intermittent tests | current |
 | [client-caveats](decisions/client-caveats.md) | Settings and caveats of clients | current |
 | [client-routing](decisions/client-routing.md) | Routing in the Go client | current |
@@ -102,6 +103,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [regression-tests](decisions/regression-tests.md) | Seeing each test of the database, the archive and access fail | review of an earlier release |
 | [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | in progress |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
+| [restore](decisions/restore.md) | A restore streams through the log | in progress |
 | [retired-keys](decisions/retired-keys.md) | Never generating a deleted key again | current |
 | [roofline](decisions/roofline.md) | Roofline | current |
 | [round-trip-windows](decisions/round-trip-windows.md) | Windows that follow the round trip | current |

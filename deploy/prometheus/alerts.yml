@@ -60,6 +60,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No member can repair a damaged page of {{ $labels.instance }}, so some statements fail."
+      - alert: QuorateFeedBacklog
+        expr: quorate_feed_bytes > quorate_feed_limit_bytes / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A consumer of the change feed is behind, and will lose its position. Run quorate changes list."
       - alert: QuorateCorruptLog
         expr: increase(quorate_log_damage_total[1h]) > 0
         labels: {severity: warning}

@@ -74,6 +74,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"cache_misses_total", counter, float64(store.PageMisses), "Page reads that went to disk."},
 		{"corrupt_reads_total", counter, float64(store.CorruptReads), "Reads of stored data that failed verification."},
 		{"lost_pages", gauge, float64(len(c.node.lostPages.listLostPages())), "Damaged pages that no reachable member can repair."},
+		{"feed_bytes", gauge, float64(c.node.Changes.GetRetainedBytes()), "Changes that this node retains for consumers of the change feed."},
+		{"feed_limit_bytes", gauge, float64(c.node.Changes.GetRetentionLimit()), "The size beyond which the oldest retained changes are discarded."},
 		{"log_damage_total", counter, float64(logScrubber{c.node.subsystems}.countFindings()), "Findings of damage in the log."},
 		{"checkpoints_total", counter, float64(store.Checkpoints), "Checkpoints written."},
 		{"storage_written_bytes_total", counter, float64(store.WrittenBytes), "Bytes written to the page store."},

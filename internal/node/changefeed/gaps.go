@@ -152,7 +152,7 @@ func (s *Service) copyMissingRanges(ctx context.Context) {
 		}
 		s.copying.Lock()
 		local, peers := s.getCoverage(), s.collectCoverage(ctx)
-		startIndex := append(peers, local).findStart(floorIndex, local.PendingIndex, s.getRetentionLimit()*3/4)
+		startIndex := append(peers, local).findStart(floorIndex, local.PendingIndex, s.GetRetentionLimit()*3/4)
 		hasCopied, err := s.copyRanges(ctx, peers, startIndex, math.MaxUint64)
 		s.copying.Unlock()
 		if err != nil && ctx.Err() == nil {

@@ -81,7 +81,7 @@ func Open(config Config) (_ *Service, err error) {
 			return nil, err
 		}
 	}
-	s.capture = capture{service: s, recorder: newRecorder(s.log, config.Machine, s.getRetentionLimit, config.Logger), hasWork: make(chan struct{}, 1)}
+	s.capture = capture{service: s, recorder: newRecorder(s.log, config.Machine, s.GetRetentionLimit, config.Logger), hasWork: make(chan struct{}, 1)}
 	s.calls.changeSlot = router.RegisterLeaderMethod(config.Router, "change-slot-v1", router.Idempotent, s.applySlotChange)
 	s.calls.listCoverage = router.RegisterPeerMethod(config.Router, "feed-coverage-v1", s.answerCoverage)
 	s.calls.readSegment = router.RegisterPeerMethod(config.Router, "feed-segment-v1", s.answerSegmentRange)
@@ -97,7 +97,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { s.copyMissingRanges(ctx); return nil })
 	for timeutil.Sleep(ctx, maintenanceInterval) {
 		if floorIndex, isKnown := s.getFloorIndex(); isKnown {
-			if err := s.log.Trim(floorIndex, s.getRetentionLimit()); err != nil {
+			if err := s.log.Trim(floorIndex, s.GetRetentionLimit()); err != nil {
 				s.config.Logger.Warn("discarding old changes of the feed failed", "error", err)
 			}
 		}
@@ -113,8 +113,8 @@ func (s *Service) GetRetainedBytes() (totalBytes int64) {
 	return totalBytes
 }
 
-// getRetentionLimit leaves at least half of the available space to the database.
-func (s *Service) getRetentionLimit() int64 {
+// GetRetentionLimit leaves at least half of the available space to the database.
+func (s *Service) GetRetentionLimit() int64 {
 	return min(s.config.MaxRetainedBytes, max((s.GetRetainedBytes()+s.config.GetHeadroomBytes())/2, minRetainedBytes))
 }
 

@@ -1,0 +1,48 @@
+# Followers derive the change feed from pages, and copy each other's gaps
+
+Status: current
+
+## Problem
+
+The log holds changed pages, not rows. A feed must cover every kind of write, cost the one writer nothing, and outlive clusters in which every disk is replaced within two minutes.
+
+## Where rows come from
+
+| Option | Verdict |
+|---|---|
+| Triggers and an outbox table | Doubles the writer's work, and a reader that follows generated keys skips rows that commit out of order |
+| The writer logs rows beside the pages | Loads the writer and the leader's network, which are the two limits of the rated load. Long writes, restores and `VACUUM` would each need their own hook |
+| Each node compares the two versions of each changed b-tree (chosen) | One path for all writes. The price: a batch is the net effect of a group commit, not one transaction |
+
+A page does not name its table, and a b-tree changes in place, so an unchanged parent can have changed children. The tracker keeps each page's parent, loaded from interior pages only.
+An update that keeps the size of a large row changes only an overflow page, whose owner is unknown. Rejected for that: hints from the writer (a format change and writer time), turning off SQLite's overwrite
+(larger changesets for everyone), and scanning all leaves at the start (reads the database after each restart). The leaves are scanned at the first step that might have such a change.
+
+## Where changes wait
+
+| Option | Verdict |
+|---|---|
+| Keep the Raft log and an old version back to the oldest slot | A stalled consumer pins pages without bound, and a replaced node has neither |
+| Replicate the decoded rows through Raft | The leader would carry them after all |
+| A local log of decoded batches, whose gaps are copied from peers (chosen) | Batches are equal everywhere, so a consumer can change nodes at any index. Retention is a file size |
+
+- A follower that falls 4,096 steps behind stops applying, which delays no commit. A leader drops steps instead, and with five members does not decode at all.
+- While a slot exists, a follower publishes each changeset by itself, where it could otherwise merge those of one append.
+- A loss is declared only when every member has answered. Otherwise a stream fails as unavailable, and the client retries.
+- A slot on a quiet table would pin the changes of the others. `ScannedIndex` lets the cluster skip a range without moving the position that the consumer has stored.
+
+## What a consumer sees
+
+- Two updates of unique values in one batch can need each other's old value, and their order is gone. They become deletions and insertions.
+- A schema change under which the stored values do not continue becomes a truncation and all rows. That is slow but cannot be wrong.
+- A table that the user may not read ends the stream. Omitting it would leave a copy that looks complete.
+- pgoutput sends only the messages of version 1, since a batch is always complete. A subscriber's `SNAPSHOT 'use'` maps to the version of its transaction, whose index is the consistent point.
+  Exported snapshots would need a version shared between connections, which can be on different nodes.
+
+## Failures and wrong guesses
+
+- Different records can hold equal values, such as a row before and after it gains an added column. Those gave updates that changed nothing.
+- The catalog's `clone` listed its fields by hand, so the next schema change dropped all publications, and the subscriber silently stopped. It now copies the struct.
+- `quorate recover` applied the end of the log without decoding it, so every recovery lost every slot. It was a refusal and no skip, and only a test of a *surviving* position showed it.
+- A node that applies many entries at once, as after a restart, did not notice a slot created among them. A standalone node that lost power before its first checkpoint had a gap. A creation now
+  commits an entry at which every node publishes.
