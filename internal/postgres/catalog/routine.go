@@ -22,7 +22,9 @@ type Routine struct {
 	ReturnsSet bool `json:"returns_set,omitempty"`
 	// Volatility is pg_proc.provolatile.
 	Volatility string `json:"volatility"`
-	IsStrict   bool   `json:"is_strict,omitempty"`
+	// IsProcedure means that only CALL runs it. Its Result is void.
+	IsProcedure bool `json:"is_procedure,omitempty"`
+	IsStrict    bool `json:"is_strict,omitempty"`
 	// SearchPath is nil unless the definition has SET search_path.
 	SearchPath []string `json:"search_path"`
 	// The remaining fields have no effect. Parallelism is pg_proc.proparallel.
@@ -35,10 +37,11 @@ type ParameterMode string
 
 // The modes of parameters.
 const (
-	ModeIn    ParameterMode = "i"
-	ModeOut   ParameterMode = "o"
-	ModeInOut ParameterMode = "b"
-	ModeTable ParameterMode = "t"
+	ModeIn       ParameterMode = "i"
+	ModeOut      ParameterMode = "o"
+	ModeInOut    ParameterMode = "b"
+	ModeVariadic ParameterMode = "v"
+	ModeTable    ParameterMode = "t"
 )
 
 // RoutineParameter is a parameter of a routine.
@@ -50,7 +53,12 @@ type RoutineParameter struct {
 }
 
 // IsInput reports whether a call passes a value for p.
-func (p RoutineParameter) IsInput() bool { return p.Mode == ModeIn || p.Mode == ModeInOut }
+func (p RoutineParameter) IsInput() bool {
+	return p.Mode == ModeIn || p.Mode == ModeInOut || p.Mode == ModeVariadic
+}
+
+// IsOutput reports whether p is a part of the result.
+func (p RoutineParameter) IsOutput() bool { return p.Mode != ModeIn && p.Mode != ModeVariadic }
 
 // ListInputs returns the parameters for which a call passes values.
 func (r *Routine) ListInputs() []RoutineParameter {
@@ -59,7 +67,7 @@ func (r *Routine) ListInputs() []RoutineParameter {
 
 // ListOutputs returns the parameters that form the result.
 func (r *Routine) ListOutputs() []RoutineParameter {
-	return slices.DeleteFunc(slices.Clone(r.Parameters), func(p RoutineParameter) bool { return p.Mode == ModeIn })
+	return slices.DeleteFunc(slices.Clone(r.Parameters), func(p RoutineParameter) bool { return !p.IsOutput() })
 }
 
 // ListReferences implements Object.

@@ -36,6 +36,7 @@ func getPass(action *ast.AlterTableCmd) int {
 }
 
 func alterTable(c *change, statement *ast.AlterTableStmt) string {
+	c.work.onlyValidates = OnlyValidates(statement)
 	if relation := findAlteredRelation(c, statement.Relation, statement.Objtype, statement.MissingOk); relation != nil {
 		c.work.skipsPartitions = !statement.Relation.Inh
 		actions := slices.Clone(statement.Cmds)

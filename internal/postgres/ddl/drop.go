@@ -258,7 +258,7 @@ func findDroppedObject(c *change, statement *ast.DropStmt, node *ast.Node) catal
 		if extension := findExtension(c, node.GetString_().GetSval(), statement.MissingOk); extension != nil {
 			return extension.OID
 		}
-	case statement.RemoveType == ast.ObjectType_OBJECT_FUNCTION || statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER:
+	case isRoutineType(statement.RemoveType) || statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER:
 		if object := findRoutineObject(c, statement.RemoveType, node, statement.MissingOk); object != nil {
 			return object.GetHeader().OID
 		}

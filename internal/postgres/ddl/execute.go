@@ -41,6 +41,7 @@ type Context struct {
 	// SessionID is query.Statement.SessionID. EndsTransaction limits DISCARD TEMP to the actions of ON COMMIT.
 	SessionID       uint64
 	EndsTransaction bool
+	RunKey          RunKey
 	Values          *types.Context
 	Storage         Storage
 }
@@ -145,6 +146,8 @@ func editCatalog(c *change, node *ast.Node) string {
 		return alterSequence(c, statement.AlterSeqStmt)
 	case *ast.Node_AlterEnumStmt:
 		return alterEnum(c, statement.AlterEnumStmt)
+	case *ast.Node_AlterFunctionStmt:
+		return alterRoutine(c, statement.AlterFunctionStmt)
 	case *ast.Node_RenameStmt:
 		return renameObject(c, statement.RenameStmt)
 	case *ast.Node_AlterObjectSchemaStmt:

@@ -15,7 +15,7 @@ const invalidGrantOperation sqlstate.Code = "0LP01"
 var privilegeClasses = map[ast.ObjectType]catalog.PrivilegeClass{
 	ast.ObjectType_OBJECT_TABLE: catalog.ClassTable, ast.ObjectType_OBJECT_SEQUENCE: catalog.ClassSequence,
 	ast.ObjectType_OBJECT_SCHEMA: catalog.ClassSchema, ast.ObjectType_OBJECT_DATABASE: catalog.ClassDatabase,
-	ast.ObjectType_OBJECT_FUNCTION: catalog.ClassRoutine, ast.ObjectType_OBJECT_ROUTINE: catalog.ClassRoutine,
+	ast.ObjectType_OBJECT_FUNCTION: catalog.ClassRoutine, ast.ObjectType_OBJECT_ROUTINE: catalog.ClassRoutine, ast.ObjectType_OBJECT_PROCEDURE: catalog.ClassRoutine,
 	ast.ObjectType_OBJECT_TYPE: catalog.ClassType, ast.ObjectType_OBJECT_DOMAIN: catalog.ClassType,
 }
 
@@ -81,6 +81,9 @@ func listGrantTargets(c *change, statement *ast.GrantStmt) (targets []catalog.Se
 		}
 		schema := resolveSecurable(c, ast.ObjectType_OBJECT_SCHEMA, node).GetHeader().OID
 		for _, object := range catalog.ListObjects[catalog.Object](c.Scope.Database) {
+			if routine, isRoutine := object.(*catalog.Routine); isRoutine && !hasRoutineType(routine, statement.Objtype) {
+				continue
+			}
 			if class, isKnown := privilegeClasses[statement.Objtype]; isKnown && object.GetHeader().Schema == schema && catalog.GetPrivilegeClass(object) == class {
 				targets = append(targets, object)
 			}

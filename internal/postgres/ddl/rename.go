@@ -86,6 +86,9 @@ func renameObject(c *change, statement *ast.RenameStmt) string {
 	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
 		userType := c.findUserType(objectType, listStrings(statement.Object.GetList().GetItems()), false)
 		placeType(c, userType, userType.Schema, name)
+	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
+		routine := editRoutine(c, objectType, statement.Object.GetObjectWithArgs())
+		placeRoutine(c, routine, routine.Schema, name)
 	case ast.ObjectType_OBJECT_COLUMN:
 		objectType = statement.RelationType
 		if relation := findAlteredRelation(c, statement.Relation, objectType, statement.MissingOk); relation != nil {
@@ -174,6 +177,12 @@ func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 		}
 		return tag
 	}
+	if isRoutineType(statement.ObjectType) {
+		if routine := editRoutine(c, statement.ObjectType, statement.Object.GetObjectWithArgs()); resolveTarget(routine.Name) != routine.Schema {
+			placeRoutine(c, routine, resolveTarget(routine.Name), routine.Name)
+		}
+		return tag
+	}
 	relation := findAlteredRelation(c, statement.Relation, statement.ObjectType, statement.MissingOk)
 	switch {
 	case relation == nil || resolveTarget(relation.Name) == relation.Schema:
@@ -216,7 +225,7 @@ func setComment(c *change, statement *ast.CommentStmt) string {
 		userType := new(*c.findUserType(statement.Objtype, listStrings(statement.Object.GetTypeName().GetNames()), false))
 		userType.Comment = text
 		c.putObject(userType)
-	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_TRIGGER:
+	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE, ast.ObjectType_OBJECT_TRIGGER:
 		setRoutineComment(c, statement)
 	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_TABCONSTRAINT:
 		if len(parts) < 2 {

@@ -19,7 +19,7 @@ const invalidFunctionDefinition sqlstate.Code = "42P13"
 var parameterModes = map[ast.FunctionParameterMode]catalog.ParameterMode{
 	ast.FunctionParameterMode_FUNC_PARAM_DEFAULT: catalog.ModeIn, ast.FunctionParameterMode_FUNC_PARAM_IN: catalog.ModeIn,
 	ast.FunctionParameterMode_FUNC_PARAM_OUT: catalog.ModeOut, ast.FunctionParameterMode_FUNC_PARAM_INOUT: catalog.ModeInOut,
-	ast.FunctionParameterMode_FUNC_PARAM_TABLE: catalog.ModeTable,
+	ast.FunctionParameterMode_FUNC_PARAM_TABLE: catalog.ModeTable, ast.FunctionParameterMode_FUNC_PARAM_VARIADIC: catalog.ModeVariadic,
 }
 
 // resolveRoutineType accepts the given pseudo-types.
@@ -36,7 +36,6 @@ func defineParameters(c *change, routine *catalog.Routine, nodes []*ast.Node) {
 		definition := node.GetFunctionParameter()
 		parameterType := resolveRoutineType(c, definition.ArgType)
 		parameter := catalog.RoutineParameter{Name: definition.Name, Type: parameterType.OID, Mode: parameterModes[definition.Mode]}
-		refuseIf(parameter.Mode == "", "a VARIADIC parameter")
 		if slices.ContainsFunc(routine.Parameters, func(other catalog.RoutineParameter) bool {
 			return parameter.Name != "" && other.Name == parameter.Name && (other.IsInput() == parameter.IsInput() || routine.Language != catalog.LanguageSQL)
 		}) {
@@ -129,13 +128,14 @@ func createRoutine(c *change, statement *ast.CreateFunctionStmt) string {
 	if routine.OID == 0 {
 		routine.OID = c.Scope.AllocateOID()
 	}
-	c.putObject(routine)
+	if c.putObject(routine); routine.IsProcedure {
+		return "CREATE PROCEDURE"
+	}
 	return "CREATE FUNCTION"
 }
 
 // defineRoutine returns a routine without an OID unless it replaces one.
 func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.OID) *catalog.Routine {
-	refuseIf(statement.IsProcedure, "CREATE PROCEDURE")
 	refuseIf(statement.SqlBody != nil, "a function body that is not a string")
 	name := newRangeVar(listStrings(statement.Funcname))
 	routine := &catalog.Routine{Header: catalog.Header{Name: name.Relname, Schema: schema}, Volatility: "v", Parallelism: "u"}
@@ -146,7 +146,11 @@ func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.
 		fail(invalidFunctionDefinition, "no language specified")
 	}
 	defineParameters(c, routine, statement.Parameters)
-	defineResult(c, routine, statement.ReturnType)
+	if checkVariadicParameter(c, routine); statement.IsProcedure {
+		defineProcedure(routine, statement.Options)
+	} else {
+		defineResult(c, routine, statement.ReturnType)
+	}
 	checkError(procedural.CheckBody(routine))
 	switch previous := findOverload(c, routine); {
 	case previous == nil:
@@ -161,6 +165,9 @@ func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.
 }
 
 func checkReplacement(c *change, previous, routine *catalog.Routine) {
+	if previous.IsProcedure != routine.IsProcedure {
+		fail(sqlstate.WrongObjectType, "cannot change routine kind")
+	}
 	hasSameOutputs := slices.EqualFunc(previous.ListOutputs(), routine.ListOutputs(), func(left, right catalog.RoutineParameter) bool {
 		return left.Name == right.Name && left.Type == right.Type
 	})
@@ -178,7 +185,7 @@ func checkReplacement(c *change, previous, routine *catalog.Routine) {
 	}
 	for _, user := range c.Scope.ListDependents(previous.OID) {
 		relation, isRelation := user.(*catalog.Relation)
-		refuseIf(isRelation && (previous.Body != routine.Body || previous.IsStrict != routine.IsStrict) && (relation.Index != nil ||
+		refuseIf(isRelation && (previous.Body != routine.Body || previous.IsStrict != routine.IsStrict || previous.Volatility != routine.Volatility || previous.IsSecurityDefiner != routine.IsSecurityDefiner) && (relation.Index != nil ||
 			slices.ContainsFunc(relation.Constraints, func(constraint catalog.Constraint) bool { return usesRoutine(constraint.Check) }) ||
 			slices.ContainsFunc(relation.Columns, func(column catalog.Column) bool { return usesRoutine(column.Generated) })),
 			"replacing a function that an index, a check or a generated column uses")
@@ -224,6 +231,9 @@ func describeRoutine(c *change, routine *catalog.Routine) string {
 func findRoutineObject(c *change, objectType ast.ObjectType, node *ast.Node, isOptional bool) catalog.Object {
 	if objectType != ast.ObjectType_OBJECT_TRIGGER {
 		if routine := findRoutine(c, node.GetObjectWithArgs(), isOptional); routine != nil {
+			if !hasRoutineType(routine, objectType) {
+				fail(sqlstate.WrongObjectType, "%s is not a %s", routine.Name, strings.ToLower(strings.TrimPrefix(objectType.String(), "OBJECT_")))
+			}
 			return routine
 		}
 		return nil

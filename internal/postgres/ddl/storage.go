@@ -29,10 +29,12 @@ type storageWork struct {
 	joinedPartitions map[catalog.OID]bool
 	// skipsPartitions says that the statement names its table with ONLY.
 	skipsPartitions bool
+	// onlyValidates is the result of OnlyValidates.
+	onlyValidates bool
 }
 
 func newStorageWork() storageWork {
-	return storageWork{map[catalog.Reference]string{}, map[catalog.OID]bool{}, map[catalog.OID]bool{}, map[catalog.OID]int64{}, map[catalog.OID]bool{}, false}
+	return storageWork{map[catalog.Reference]string{}, map[catalog.OID]bool{}, map[catalog.OID]bool{}, map[catalog.OID]int64{}, map[catalog.OID]bool{}, false, false}
 }
 
 // rewriteTable gives a table and its indexes new storage, unless the statement has done so.
@@ -230,7 +232,7 @@ func (s storageChange) validateConstraints(kinds ...catalog.ConstraintKind) {
 		for index := range table.Constraints {
 			constraint := &table.Constraints[index]
 			if changed.before.OID != 0 && s.work.validatedConstraints[constraint.OID] && !constraint.IsNotValid && !constraint.IsInherited && slices.Contains(kinds, constraint.Kind) {
-				s.validateConstraint(changed, constraint)
+				s.validateOnce(changed, constraint)
 			}
 		}
 	}

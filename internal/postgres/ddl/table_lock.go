@@ -9,6 +9,9 @@ import (
 // lockChangedTables locks each existing table whose writes would behave differently after the statement. A transaction
 // at read committed logs changed rows, and its commit applies them without checking foreign keys or running triggers.
 func lockChangedTables(c *change) {
+	if c.work.onlyValidates {
+		return
+	}
 	var tables []catalog.OID
 	for oid := range c.changedOIDs {
 		for _, object := range []catalog.Object{c.before.FindObject(oid), c.Scope.FindObject(oid)} {

@@ -156,7 +156,7 @@ func isPlanned(node *ast.Node) bool {
 			first = first.Larg
 		}
 		return first.IntoClause == nil
-	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt:
+	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt, *ast.Node_CallStmt:
 		return true
 	}
 	return false

@@ -51,6 +51,8 @@ type Connection interface {
 	RedefineTables(definitionsByName map[string]string) error
 	// EditSchema implements staged.Connection.
 	EditSchema(sql string) error
+	// GetSchemaVersion identifies the committed schema, or returns 0.
+	GetSchemaVersion() uint64
 	// EndSchemaChange follows AccessSchema. If hasNewCatalog is set, it makes every connection call Executor.ForgetSchema.
 	EndSchemaChange(hasNewCatalog bool) error
 }

@@ -25,10 +25,23 @@ func (s definitionStorage) UseDatabase(database *catalog.Database) {
 	s.names.scope.Database, s.names.key = database, nil
 }
 
+func (e *Executor) getRunKey() ddl.RunKey {
+	switch statement := e.statement; {
+	case e.transaction.hasWritten: // Another run could see other rows.
+		return ddl.RunKey{}
+	case statement.StatementTime != 0:
+		return ddl.RunKey{SessionID: statement.SessionID, TransactionTime: statement.TransactionTime, StatementTime: statement.StatementTime}
+	}
+	return ddl.RunKey{SchemaVersion: e.connection.GetSchemaVersion()}
+}
+
 func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.Result, error) {
 	context := ddl.Context{
 		Catalog: e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage,
 		SessionUser: e.names.sessionUser, SessionID: e.statement.SessionID, EndsTransaction: e.names.user == "" && len(e.statement.Parameters) > 0,
+	}
+	if _, runsQueries := storage.(definitionStorage); runsQueries {
+		context.RunKey = e.getRunKey()
 	}
 	if context.Scope.Database != nil && ddl.ChangesTemporaryRoutines(node) {
 		return ddl.ExecuteForSession(context, node)
@@ -45,9 +58,11 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 		e.addDefinitionEffects(result)
 		return query.Outcome{Tag: result.Tag}, err
 	}
+	hasWritten := e.transaction.hasWritten || !ddl.OnlyValidates(node.GetAlterTableStmt())
 	if err := e.requestAccess(AccessSchema, ddl.DescribeStatement(e.statement.SQL)); err != nil {
 		return query.Outcome{}, err
 	}
+	e.transaction.hasWritten = hasWritten
 	e.transaction.firstPrivateStorage = cmp.Or(e.transaction.firstPrivateStorage, e.catalog.NextStorage)
 	if err := e.CheckConflicts(); err != nil {
 		return query.Outcome{}, err

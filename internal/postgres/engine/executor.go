@@ -63,6 +63,8 @@ type transactionState struct {
 	// immediateKeys has the constraints that SET CONSTRAINTS has named, and whether it made them immediate.
 	immediateKeys map[catalog.OID]bool
 	conflicts     []deferredConflict
+	// hasWritten disregards VALIDATE CONSTRAINT.
+	hasWritten bool
 }
 
 // NewExecutor returns an Executor. The connection must pass GetEnvironment to its functions during a statement.
@@ -237,7 +239,7 @@ func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, erro
 func (e *Executor) requestAccess(access Access, verb string) error {
 	const codeReadOnly, codeAuth = 8, 23
 	err := e.connection.RequestAccess(access)
-	e.hasAccess = e.hasAccess || err == nil
+	e.hasAccess, e.transaction.hasWritten = e.hasAccess || err == nil, true
 	switch refusal, _ := errors.AsType[*query.Error](err); {
 	case refusal != nil && refusal.SQLiteCode == codeReadOnly:
 		converted := query.NewSQLError(sqlstate.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", verb)

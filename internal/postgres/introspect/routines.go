@@ -50,6 +50,9 @@ func init() {
 func implementSignature(name string, format func(*printer, *catalog.Routine) string) {
 	implement(name, func(c *call) any {
 		if routine := c.scope.FindRoutineByOID(c.getOID(0)); routine != nil {
+			if routine.IsProcedure && name == "pg_get_function_result" {
+				return nil
+			}
 			return query.NewText(format(&c.printer, routine))
 		}
 		if builtin.FindFunction(c.getOID(0)) != nil {
@@ -82,11 +85,12 @@ func addRoutines(b *builder) {
 			allTypes, modes, names = append(allTypes, parameter.Type), append(modes, string(parameter.Mode)), append(names, parameter.Name)
 		}
 		b.addRow("oid", routine.OID, "proname", routine.Name, "pronamespace", routine.Schema, "proowner", routine.GetOwner(), "proacl", b.formatACL(routine, routine.ACL), "prolang", languageOIDs[routine.Language],
-			"procost", 100.0, "prorows", selectValue(routine.ReturnsSet, 1000.0, 0), "prokind", "f", "prosecdef", routine.IsSecurityDefiner,
+			"procost", 100.0, "prorows", selectValue(routine.ReturnsSet, 1000.0, 0), "prokind", selectValue(routine.IsProcedure, "p", "f"), "prosecdef", routine.IsSecurityDefiner,
 			"proisstrict", routine.IsStrict, "proretset", routine.ReturnsSet, "provolatile", routine.Volatility, "proparallel", routine.Parallelism,
 			"pronargs", len(inputTypes), "pronargdefaults", len(defaults), "prorettype", routine.Result, "proargtypes", inputTypes,
 			"proargdefaults", strings.Join(defaults, expressionSeparator), "prosrc", routine.Body)
-		if len(routine.ListOutputs()) > 0 {
+		if variadic := analyze.DescribeRoutine(b.scope.Database, routine).Variadic; variadic != nil || len(routine.ListOutputs()) > 0 {
+			b.setColumns("provariadic", getTypeOID(variadic))
 			b.setColumns("proallargtypes", allTypes, "proargmodes", modes)
 		}
 		if strings.Join(names, "") != "" {
@@ -136,10 +140,13 @@ func addStandardRoutines(b *builder) {
 		schema, result := b.getSchemaName(routine), b.scope.GetType(routine.Result)
 		dataType := selectValue(result.Element != nil, "ARRAY", selectValue(catalog.IsDroppable(result.OID), "USER-DEFINED", result.SQLName))
 		b.addRow("specific_catalog", b.scope.Name, "specific_schema", schema, "specific_name", fmt.Sprintf("%s_%d", routine.Name, routine.OID),
-			"routine_catalog", b.scope.Name, "routine_schema", schema, "routine_name", routine.Name, "routine_type", "FUNCTION", "data_type", dataType,
-			"type_udt_name", result.Name, "routine_body", selectValue(routine.Language == catalog.LanguageSQL, "SQL", "EXTERNAL"),
+			"routine_catalog", b.scope.Name, "routine_schema", schema, "routine_name", routine.Name, "routine_type", selectValue(routine.IsProcedure, "PROCEDURE", "FUNCTION"),
+			"routine_body", selectValue(routine.Language == catalog.LanguageSQL, "SQL", "EXTERNAL"),
 			"routine_definition", routine.Body, "external_language", strings.ToUpper(routine.Language), "is_deterministic", routine.Volatility == "i",
-			"is_null_call", routine.IsStrict, "security_type", selectValue(routine.IsSecurityDefiner, "DEFINER", "INVOKER"))
+			"security_type", selectValue(routine.IsSecurityDefiner, "DEFINER", "INVOKER"))
+		if !routine.IsProcedure {
+			b.setColumns("data_type", dataType, "type_udt_name", result.Name, "is_null_call", routine.IsStrict)
+		}
 	}
 }
 
@@ -166,7 +173,7 @@ func addStandardTriggers(b *builder) {
 }
 
 func (p *printer) formatParameter(parameter catalog.RoutineParameter) string {
-	text := map[catalog.ParameterMode]string{catalog.ModeOut: "OUT ", catalog.ModeInOut: "INOUT "}[parameter.Mode]
+	text := map[catalog.ParameterMode]string{catalog.ModeOut: "OUT ", catalog.ModeInOut: "INOUT ", catalog.ModeVariadic: "VARIADIC "}[parameter.Mode]
 	if parameter.Name != "" {
 		text += types.QuoteIdentifier(parameter.Name) + " "
 	}
@@ -176,7 +183,7 @@ func (p *printer) formatParameter(parameter catalog.RoutineParameter) string {
 func (p *printer) formatParameters(routine *catalog.Routine, hasDefaults bool) string {
 	var texts []string
 	for _, parameter := range routine.Parameters {
-		text := p.formatParameter(parameter)
+		text := selectValue(routine.IsProcedure && parameter.Mode == catalog.ModeIn, "IN ", "") + p.formatParameter(parameter)
 		if hasDefaults && parameter.Default != nil {
 			text += " DEFAULT " + p.formatText(nil, parameter.Default)
 		}
@@ -201,8 +208,9 @@ func (p *printer) formatResult(routine *catalog.Routine) string {
 }
 
 func (p *printer) formatRoutine(routine *catalog.Routine) string {
-	text := fmt.Sprintf("CREATE OR REPLACE FUNCTION %s(%s)\n RETURNS %s\n LANGUAGE %s\n", p.scope.QualifyName(routine.Schema, routine.Name),
-		p.formatParameters(routine, true), p.formatResult(routine), routine.Language)
+	kind := selectValue(routine.IsProcedure, "PROCEDURE", "FUNCTION")
+	text := fmt.Sprintf("CREATE OR REPLACE %s %s(%s)\n%s LANGUAGE %s\n", kind, p.scope.QualifyName(routine.Schema, routine.Name),
+		p.formatParameters(routine, true), selectValue(routine.IsProcedure, "", " RETURNS "+p.formatResult(routine)+"\n"), routine.Language)
 	if options := map[string]string{"i": " IMMUTABLE", "s": " STABLE"}[routine.Volatility] +
 		map[string]string{"s": " PARALLEL SAFE", "r": " PARALLEL RESTRICTED"}[routine.Parallelism] +
 		selectValue(routine.IsStrict, " STRICT", "") + selectValue(routine.IsSecurityDefiner, " SECURITY DEFINER", ""); options != "" {
@@ -211,7 +219,7 @@ func (p *printer) formatRoutine(routine *catalog.Routine) string {
 	if routine.SearchPath != nil {
 		text += " SET search_path TO " + joinFormatted(routine.SearchPath, deparse.QuoteLiteral) + "\n"
 	}
-	delimiter := "$function"
+	delimiter := "$" + strings.ToLower(kind)
 	for strings.Contains(routine.Body, delimiter) {
 		delimiter += "x"
 	}

@@ -39,3 +39,6 @@ func (c *postgresConnection) RedefineTables(definitionsByName map[string]string)
 	}
 	return err
 }
+
+// GetSchemaVersion implements engine.Connection.
+func (c *postgresConnection) GetSchemaVersion() uint64 { return c.session.definitions.schemaVersion }

@@ -1,0 +1,82 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/types"
+	"quorate/internal/sql/sqlstate"
+)
+
+func isRoutineType(objectType ast.ObjectType) bool {
+	return objectType == ast.ObjectType_OBJECT_FUNCTION || objectType == ast.ObjectType_OBJECT_PROCEDURE || objectType == ast.ObjectType_OBJECT_ROUTINE
+}
+
+// hasRoutineType takes a type for which isRoutineType holds.
+func hasRoutineType(routine *catalog.Routine, objectType ast.ObjectType) bool {
+	return objectType == ast.ObjectType_OBJECT_ROUTINE || routine.IsProcedure == (objectType == ast.ObjectType_OBJECT_PROCEDURE)
+}
+
+// checkProcedureOptions refuses the options that only a function has.
+func checkProcedureOptions(options []*ast.Node) {
+	if slices.ContainsFunc(options, func(option *ast.Node) bool {
+		return !slices.Contains([]string{"as", "language", "security", "set"}, option.GetDefElem().Defname)
+	}) {
+		fail(invalidFunctionDefinition, "invalid attribute in procedure definition")
+	}
+}
+
+func defineProcedure(routine *catalog.Routine, options []*ast.Node) {
+	checkProcedureOptions(options)
+	refuseIf(len(routine.ListOutputs()) > 0, "an output parameter of a procedure")
+	routine.IsProcedure, routine.Result = true, types.Void.OID
+}
+
+// checkVariadicParameter verifies that only the last input is variadic, and an array.
+func checkVariadicParameter(c *change, routine *catalog.Routine) {
+	inputs := routine.ListInputs()
+	switch index := slices.IndexFunc(inputs, func(input catalog.RoutineParameter) bool { return input.Mode == catalog.ModeVariadic }); {
+	case index < 0:
+	case c.Scope.GetType(inputs[index].Type).Element == nil:
+		fail(invalidFunctionDefinition, "VARIADIC parameter must be an array")
+	case index < len(inputs)-1:
+		fail(invalidFunctionDefinition, "VARIADIC parameter must be the last input parameter")
+	}
+}
+
+// editRoutine returns a copy of the routine that an ALTER names.
+func editRoutine(c *change, objectType ast.ObjectType, signature *ast.ObjectWithArgs) *catalog.Routine {
+	routine := findRoutineObject(c, objectType, &ast.Node{Node: &ast.Node_ObjectWithArgs{ObjectWithArgs: signature}}, false).(*catalog.Routine)
+	c.requireOwner(routine)
+	return new(*routine)
+}
+
+func alterRoutine(c *change, statement *ast.AlterFunctionStmt) string {
+	routine := editRoutine(c, statement.Objtype, statement.Func)
+	if routine.IsProcedure {
+		checkProcedureOptions(statement.Actions)
+	}
+	for _, action := range statement.Actions {
+		setting := action.GetDefElem().Arg.GetVariableSetStmt()
+		if setting.GetKind() == ast.VariableSetKind_VAR_RESET_ALL || setting.GetKind() == ast.VariableSetKind_VAR_RESET && setting.Name == "search_path" {
+			routine.SearchPath = nil
+		} else {
+			applyRoutineOption(routine, action.GetDefElem())
+		}
+	}
+	checkReplacement(c, c.Scope.FindRoutineByOID(routine.OID), routine)
+	c.putObject(routine)
+	return formatTag("ALTER", statement.Objtype)
+}
+
+// placeRoutine gives an edited routine another schema or name.
+func placeRoutine(c *change, routine *catalog.Routine, schema catalog.OID, name string) {
+	routine.Schema, routine.Name = schema, name
+	if findOverload(c, routine) != nil {
+		fail(sqlstate.Code("42723"), `%s already exists in schema "%s"`, describeRoutine(c, routine), c.Scope.FindSchemaByOID(schema).Name)
+	}
+	c.putObject(routine)
+	reprintDefinitions(c, c.before.ListDependents(routine.OID))
+}
