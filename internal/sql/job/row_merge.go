@@ -71,6 +71,8 @@ func (a *writeAttempt) mergeRows(outcome writer.Outcome) (result writer.Result, 
 	}
 	switch refusal, _ := errors.AsType[*query.Error](err); {
 	case err == nil || refusal != nil && refusal.Class == query.ClassOutcomeUnknown:
+	case a.checkCanceled() != nil: // The interruption may have caused err.
+		err = a.checkCanceled()
 	case a.workspace.isOutOfSpace || refusal != nil && diskspace.IsFullError(refusal):
 		err = errUnsupported // The writer needs no second copy of the pages.
 	case errors.Is(err, errUnsupported) || errors.Is(err, errConflict):

@@ -174,7 +174,7 @@ func (r *tableReplay) applyLog() error {
 	defer r.log.Truncate(0)
 	r.connection.ClearChangedRows()
 	err := r.connection.ApplyChanges(&r.command.Request.Statements[0], &r.command.Environment, encoded)
-	if query.GetClass(err) == query.ClassConflict && r.checkCanceled() == nil { // Both have stored the same unique value.
+	if query.GetClass(err) == query.ClassConflict { // Both have stored the same unique value.
 		return errConflict
 	}
 	return err

@@ -97,8 +97,8 @@ func (s *searchScope) analyzeCommand(a *writeAttempt, connection *session.Sessio
 		return nil
 	}
 	statement, err := prepareRowStatement(connection, request)
-	if _, isRefusal := errors.AsType[*query.Error](err); isRefusal && a.checkCanceled() == nil {
-		return nil
+	if _, isRefusal := errors.AsType[*query.Error](err); isRefusal {
+		return a.sleep(0)
 	}
 	if err == nil && (statement.isDeletion() || isPostgres || !resolvesConflicts(request.Statements[0].SQL) && !resolvesConflicts(statement.getTarget().sql)) {
 		s.statement, s.target = statement, statement.getTarget()
