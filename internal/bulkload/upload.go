@@ -215,7 +215,7 @@ func (u *Upload) sendBlocks() error {
 			if position += rows.RowCount; rows.HasRowids {
 				u.lastRowid = rows.LastRowid
 			} else if rows.RowCount > 0 {
-				u.lastRowid = position
+				u.lastRowid = u.Target.LastRowid + position
 			}
 		default:
 			if u.takesRecords.Store(false); next.encoded == nil {

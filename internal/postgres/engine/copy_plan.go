@@ -58,7 +58,7 @@ func (e *Executor) listCopyFields(columns []*catalog.Column) (fields []CopyField
 }
 
 func (e *Executor) planCopy(table *catalog.Relation, columns []*catalog.Column, isRowByRow bool) (plan CopyPlan, err error) {
-	if plan.Target, err = staged.DescribeTarget(e.connection, table.GetSource()); err != nil {
+	if plan.Target, err = staged.DescribeTarget(e.connection.(staged.Connection), table.GetSource()); err != nil {
 		return plan, err
 	}
 	fields, takesRecords := e.listCopyFields(columns)
@@ -124,7 +124,7 @@ type CopyConverter struct {
 func (p CopyPlan) NewConverter(options *copyformat.Options, context types.Context) *CopyConverter {
 	reader := codec.NewReader(p.Defaults)
 	c := &CopyConverter{plan: p, options: options, context: context, defaults: query.ReadValues(&reader, nil), rowidColumn: p.Target.RowidColumn}
-	c.hintsRowids.Store(p.Target.RowidColumn < 0 && len(p.Target.Indexes) == 0)
+	c.hintsRowids.Store(p.Target.IsEmpty && p.Target.RowidColumn < 0 && len(p.Target.Indexes) == 0)
 	for _, field := range p.Fields {
 		dataType := types.FindByOID(field.Type)
 		if dataType == nil {

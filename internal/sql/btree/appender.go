@@ -78,10 +78,7 @@ func (a *Appender) Append(rowid int64, record []byte) (err error) {
 func (a *Appender) startPage(height int) (err error) {
 	full := a.levels[height]
 	if height == len(a.levels)-1 {
-		root := &level{number: full.number}
-		root.reset(full.kind.getInteriorKind(), full.usableBytes)
-		a.levels = append(a.levels, root)
-		if full.number, err = a.tree.Store.AllocatePage(); err != nil {
+		if err := a.addRootLevel(); err != nil {
 			return err
 		}
 	}
@@ -102,14 +99,27 @@ func (a *Appender) startPage(height int) (err error) {
 	if full.number, err = a.tree.Store.AllocatePage(); err != nil {
 		return err
 	}
-	parent := a.levels[height+1]
-	if len(parentCell) > parent.countFreeBytes() {
-		err = a.startPage(height + 1)
-	}
-	if err == nil {
-		parent.addCell(parentCell)
-	}
+	return a.addInteriorCell(height+1, parentCell)
+}
+
+// addRootLevel moves the highest level to a new page. The caller must give the root a cell.
+func (a *Appender) addRootLevel() (err error) {
+	former := a.levels[len(a.levels)-1]
+	root := &level{number: former.number}
+	root.reset(former.kind.getInteriorKind(), former.usableBytes)
+	a.levels = append(a.levels, root)
+	former.number, err = a.tree.Store.AllocatePage()
 	return err
+}
+
+func (a *Appender) addInteriorCell(height int, cell []byte) error {
+	if len(cell) > a.levels[height].countFreeBytes() {
+		if err := a.startPage(height); err != nil {
+			return err
+		}
+	}
+	a.levels[height].addCell(cell)
+	return nil
 }
 
 // Flush writes the last page of each level.

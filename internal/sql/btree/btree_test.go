@@ -218,3 +218,25 @@ func TestRecordWithALongHeaderKeepsItsValues(t *testing.T) {
 		}
 	}
 }
+
+func TestConcatenatedTablesOfAnyHeightsAreValid(t *testing.T) {
+	record := AppendRecord(nil, []query.Value{query.NewBlob(make([]byte, 2100))}) // One fills a leaf.
+	rowCounts := []int{1, 2, 272, 273, 274, 900}                                  // An interior page has 273 children.
+	for _, firstCount := range rowCounts {
+		for _, secondCount := range rowCounts {
+			first, store := createTree(t, 0, "CREATE TABLE t (a); CREATE TABLE source (a)")
+			second, rowid := Tree{File: first.File, Store: store, Root: 2}, int64(1<<60)
+			for index, tree := range []Tree{first, second} {
+				appender, err := tree.NewAppender()
+				require.NoError(t, err)
+				for range []int{firstCount, secondCount}[index] {
+					rowid++
+					require.NoError(t, appender.Append(rowid, record))
+				}
+				require.NoError(t, appender.Flush())
+			}
+			require.NoError(t, first.Concatenate(second))
+			store.checkWithSQLite(t, first.File, firstCount+secondCount)
+		}
+	}
+}

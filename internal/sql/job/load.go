@@ -61,26 +61,31 @@ func (r *loadRegistry) cancelLoad(id uint64) {
 	}
 }
 
-// executeLoadStep runs step on a goroutine, like runJobOnGoroutine.
-func (m *Manager) executeLoadStep(ctx context.Context, request *query.Request, step *query.Load) (result writer.Result, err error) {
+// runUnlistedJob calls run on a goroutine, like runJobOnGoroutine, with a job that stands for the request.
+func (m *Manager) runUnlistedJob(ctx context.Context, run func(*job) error) error {
 	e, err := m.getEpoch()
 	if err != nil {
-		return result, err
+		return err
 	}
 	var ended scheduler.Event
-	var payload []byte
 	go func() {
 		defer ended.Set()
 		caller := &job{manager: m, epoch: e, ctx: ctx}
-		err = caller.runRecovering(func() (err error) {
-			payload, err = caller.runLoadStep(request, step)
-			return err
-		})
+		err = caller.runRecovering(func() error { return run(caller) })
 	}()
-	_ = ended.Wait(context.Background()) // It cannot fail. The step itself observes ctx.
-	if err != nil && e.Context.Err() != nil {
-		return result, context.Cause(e.Context)
-	} else if err != nil {
+	_ = ended.Wait(context.Background()) // It cannot fail. The job itself observes ctx.
+	return err
+}
+
+func (m *Manager) executeLoadStep(ctx context.Context, request *query.Request, step *query.Load) (result writer.Result, _ error) {
+	var payload []byte
+	err := m.runUnlistedJob(ctx, func(j *job) (err error) {
+		if payload, err = j.runLoadStep(request, step); err != nil && !j.isInCurrentEpoch() {
+			return context.Cause(j.epoch.Context)
+		}
+		return err
+	})
+	if err != nil {
 		return result, writer.ClassifyFailure(err)
 	}
 	var recorder query.Recorder
@@ -88,7 +93,6 @@ func (m *Manager) executeLoadStep(ctx context.Context, request *query.Request, s
 	return writer.Result{Records: recorder.Buffer}, err
 }
 
-// runLoadStep is called on a job that is not listed, and stands for the request.
 func (j *job) runLoadStep(request *query.Request, step *query.Load) (payload []byte, _ error) {
 	sets := j.epoch.getStagedSets()
 	switch step.Action {
@@ -129,7 +133,7 @@ func (j *job) beginLoad(step *query.Load) error {
 	if err != nil {
 		return err
 	}
-	set := &stagedSet{id: step.ID, record: stagedRecord{IsResumable: true, Identity: target.ComputeHash()}}
+	set := &stagedSet{id: step.ID, record: stagedRecord{IsResumable: true, Identity: target.ComputeHash(), PrecedingRowid: target.LastRowid}}
 	sql := staged.FormatCreateTable(set.id, staged.RoleRows, max(target.ColumnCount, 1)) + staged.FormatCreateTable(set.id, staged.RoleChunks, 1)
 	if target.IsEmpty && len(target.Indexes) > 0 {
 		set.record.Builds, sql = make([]buildProgress, len(target.Indexes)), sql+staged.FormatCreateTable(set.id, staged.RoleRuns, 1)
@@ -263,7 +267,11 @@ func (l *load) appendRows(block staged.Block) error {
 		err := l.pipeline.runStep(stepBytes, func(head *writer.Head) error {
 			err := sets.appendRecords(head, l.set, staged.RoleRows, func(appender *btree.Appender) (err error) {
 				for end := rows.Len() - stepBytes; rows.Len() > end && err == nil; l.position++ {
-					err = appender.Append(staged.ReadRow(&rows, appender.LastRowid(), l.position == 0))
+					lastRowid := appender.LastRowid()
+					if l.position == 0 {
+						lastRowid = l.set.record.PrecedingRowid
+					}
+					err = appender.Append(staged.ReadRow(&rows, lastRowid, l.position == 0))
 				}
 				return errors.Join(err, rows.Err())
 			})
@@ -299,9 +307,10 @@ func (l *load) finish(ctx context.Context, payload []byte) ([]byte, error) {
 			builds = slices.Clone(set.record.Builds)
 			return nil
 		})
-		if err == nil && target.IsEmpty && manifest.RowCount > 0 {
+		mayAppend := !target.IsEmpty && len(target.Indexes) == 0 && manifest.ChunkCount == 0
+		if err == nil && manifest.RowCount > 0 && (target.IsEmpty || mayAppend) {
 			err = l.prepareAttachment(target, builds)
-			manifest.IsAttachable = err == nil
+			manifest.IsAttachable, manifest.IsAppendable = err == nil && target.IsEmpty, err == nil && mayAppend
 		}
 	}
 	// Inserting the rows through SQLite then has the right result or error.

@@ -43,6 +43,8 @@ type stagedRecord struct {
 	// RowCount and ChunkCount describe the blocks of a load.
 	RowCount   int64 `json:"rows,omitempty"`
 	ChunkCount int64 `json:"chunks,omitempty"`
+	// PrecedingRowid is the one after which its rows are numbered.
+	PrecedingRowid int64 `json:"preceding_rowid,omitempty"`
 }
 
 // buildProgress is the finished work for one index.

@@ -189,7 +189,7 @@ func (l *loadRun) insertRecords(load *staged.Load) error {
 // attachRecords does nothing if the rows would have other rowids or violate a foreign key.
 func (l *loadRun) attachRecords(load *staged.Load, hasRowids bool) error {
 	s, name := l.session, load.Target.Table.Name
-	if err := s.loadRetiredKeys(); err != nil || !hasRowids && s.retired.keyByTable[name] > 0 {
+	if err := s.loadRetiredKeys(); err != nil || !hasRowids && (s.retired.keyByTable[name] > load.Target.LastRowid || load.LastRowid != load.Target.LastRowid+load.RowCount) {
 		return err
 	}
 	l.connection.run.hasSavepoint = l.hasSavepoint
@@ -217,4 +217,12 @@ func (l *loadRun) attachRecords(load *staged.Load, hasRowids bool) error {
 		return s.retireKey(name, lastRowid)
 	}
 	return nil
+}
+
+// OfferSubstitute implements staged.Connection.
+func (c *postgresConnection) OfferSubstitute(sql string) (isDone bool, _ error) {
+	if s := c.session; s.Substitute != nil {
+		return s.Substitute(s, sql)
+	}
+	return false, nil
 }

@@ -28,6 +28,8 @@ type Connection interface {
 	// EditSchema runs sql, which may write sqlite_schema.
 	EditSchema(sql string) error
 	HasDeferredViolations() bool
+	// OfferSubstitute passes sql to the session.Substitute of the statement, if it has one.
+	OfferSubstitute(sql string) (isDone bool, _ error)
 }
 
 func hasRow(connection Connection, sql string, parameters ...query.Value) (found bool, _ error) {
@@ -40,7 +42,7 @@ func hasRow(connection Connection, sql string, parameters ...query.Value) (found
 
 // DescribeTarget takes the name of a table or view. A view takes no records.
 func DescribeTarget(connection Connection, name string) (target Target, err error) {
-	target, hasTrigger := Target{RowidColumn: -1}, false
+	target, hasTrigger, hidesRowid := Target{RowidColumn: -1}, false, false
 	err = connection.ForEachRow("SELECT type, name, sql FROM sqlite_schema WHERE tbl_name = ? COLLATE NOCASE ORDER BY name", []query.Value{query.NewText(name)},
 		func(row []query.Value) error {
 			switch definition := (Definition{string(row[1].Bytes()), string(row[2].Bytes())}); string(row[0].Bytes()) {
@@ -61,18 +63,21 @@ func DescribeTarget(connection Connection, name string) (target Target, err erro
 	parameters, isPlain := []query.Value{query.NewText(target.Table.Name)}, true
 	// A primary key without an index is the rowid.
 	err = connection.ForEachRow(`SELECT hidden, pk AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk'),
-		(SELECT type = 'table' AND NOT wr FROM pragma_table_list(?1)) FROM pragma_table_xinfo(?1)`, parameters, func(row []query.Value) error {
+		(SELECT type = 'table' AND NOT wr FROM pragma_table_list(?1)), name LIKE '\_rowid\_' ESCAPE '\' FROM pragma_table_xinfo(?1)`, parameters, func(row []query.Value) error {
 		if isPlain = isPlain && row[0].Integer() == 0 && row[2].Integer() != 0; row[1].Integer() != 0 {
 			target.RowidColumn = target.ColumnCount
 		}
-		target.ColumnCount++
+		target.ColumnCount, hidesRowid = target.ColumnCount+1, hidesRowid || row[3].Integer() != 0
 		return nil
 	})
-	if target.TakesRecords = isPlain && !hasTrigger && len(target.Indexes) <= maxIndexCount; err != nil || !target.TakesRecords {
+	if target.TakesRecords = isPlain && !hasTrigger && !hidesRowid && len(target.Indexes) <= maxIndexCount; err != nil || !target.TakesRecords {
 		return target, err
 	}
-	hasRows, err := hasRow(connection, "SELECT 1 FROM "+syntax.QuoteIdentifier(target.Table.Name))
-	target.IsEmpty = !hasRows
+	err = connection.ForEachRow("SELECT max(_rowid_) FROM "+syntax.QuoteIdentifier(target.Table.Name), nil, func(row []query.Value) error {
+		target.IsEmpty, target.LastRowid = row[0].Kind() == query.KindNull, row[0].Integer()
+		return nil
+	})
+	target.TakesRecords = target.LastRowid < math.MaxInt64/2 // SQLite draws random rowids after the highest one.
 	return target, err
 }
 
@@ -107,15 +112,43 @@ func OpenLoad(connection Connection, source query.Load, tableName string) (_ *Lo
 	return l, err
 }
 
-// CanAttach reports whether the built b-trees can replace those of the table.
+// CanAttach reports whether the built b-trees can replace those of the table, or may extend it.
 func (l *Load) CanAttach() bool {
 	// A new parent row can resolve a deferred violation, which SQLite only counts.
-	return l.IsAttachable && l.RowCount > 0 && l.Target.IsEmpty && l.TargetHash == l.Target.ComputeHash() && !l.connection.HasDeferredViolations()
+	return (l.IsAttachable && l.Target.IsEmpty || l.IsAppendable && !l.Target.IsEmpty) && l.TargetHash == l.Target.ComputeHash() &&
+		!l.connection.HasDeferredViolations()
+}
+
+// appendPrefix and the name of a table are the request to a substitute to append the staged records.
+const appendPrefix = "APPEND STAGED ROWS TO "
+
+// ParseAppend recognizes that request.
+func ParseAppend(sql string) (tableName string, isAppend bool) {
+	if tableName, isAppend = strings.CutPrefix(sql, appendPrefix); !isAppend {
+		return "", false
+	}
+	return tableName, true
+}
+
+// requestAppend succeeds only if the statement is the whole transaction, because the records arrive after its commit.
+func (l *Load) requestAppend() (isAppended bool, err error) {
+	follows, err := hasRow(l.connection, fmt.Sprintf("SELECT 1 WHERE (SELECT min(rowid) FROM %s) > ? AND NOT EXISTS (SELECT 1 FROM pragma_foreign_key_list(?))", FormatName(l.id, RoleRows)),
+		query.NewInteger(l.Target.LastRowid), query.NewText(l.Target.Table.Name))
+	if !follows {
+		return false, err
+	}
+	if isAppended, err = l.connection.OfferSubstitute(appendPrefix + l.Target.Table.Name); isAppended {
+		l.readCount = l.RowCount
+	}
+	return isAppended, err
 }
 
 // Attach requires CanAttach, and gives the table the staged records. It returns false, and changes nothing, if one of them
-// violates a foreign key. Inserting them then has SQLite's result.
+// may violate a foreign key or does not follow the table's rows. Inserting them then has SQLite's result.
 func (l *Load) Attach() (isAttached bool, _ error) {
+	if l.IsAppendable {
+		return l.requestAppend()
+	}
 	if hasRows, err := hasRow(l.connection, "SELECT 1 FROM "+FormatName(l.id, RoleRows)); err != nil {
 		return false, err
 	} else if !hasRows { // An earlier statement has taken them.

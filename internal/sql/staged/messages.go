@@ -26,11 +26,13 @@ type Target struct {
 	TakesRecords bool
 	// IsEmpty says that the table had no row, so that built b-trees may replace its own.
 	IsEmpty bool
+	// LastRowid is the highest rowid of the table, or 0 if it is empty.
+	LastRowid int64
 }
 
 // ComputeHash identifies the definitions of the table and its indexes.
 func (t Target) ComputeHash() uint64 {
-	t.IsEmpty = false
+	t.IsEmpty, t.LastRowid = false, 0
 	return xxh3.Hash(Encode(t))
 }
 
@@ -46,6 +48,8 @@ type Manifest struct {
 	PlanHash uint64
 	// IsAttachable says that the indexes are built, and that no row violates a constraint other than a foreign key.
 	IsAttachable bool
+	// IsAppendable is the same for a table that had rows but no index.
+	IsAppendable bool
 }
 
 // Encode returns the payload for a Target, a Manifest or a plan.
