@@ -111,8 +111,8 @@ func (m *Manager) getEpoch() (*epoch, error) {
 
 // Execute is writer.Writer.Execute, but runs command as a job instead of returning writer.ErrNeedsJob.
 func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.Result, error) {
-	if step := command.Request.GetLoadStep(); step != nil {
-		return m.executeLoadStep(ctx, &command.Request, step)
+	if result, isHandled, err := m.executeLoad(ctx, command); isHandled {
+		return result, err
 	}
 	key := command.Request.IdempotencyKey
 	hasEarlierAttempt := m.hasAtomicJob(key)
