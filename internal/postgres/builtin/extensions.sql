@@ -1,7 +1,7 @@
 -- Lists the functions, operators and casts of extensions for extensions.tsv, in the format of signatures.tsv. A name has the prefix
 -- "EXTENSION.". The objects get fixed OIDs, which schemas store, so an extension can only be appended. Those of the types are in package types.
 BEGIN;
-CREATE TEMPORARY TABLE extensions AS SELECT * FROM unnest('{citext,hstore,pg_trgm,fuzzystrmatch,btree_gin,btree_gist}'::text[]) WITH ORDINALITY e (name, position);
+CREATE TEMPORARY TABLE extensions AS SELECT * FROM unnest('{citext,hstore,pg_trgm,fuzzystrmatch,btree_gin,btree_gist,unaccent}'::text[]) WITH ORDINALITY e (name, position);
 SELECT format('CREATE EXTENSION %I', name) FROM extensions ORDER BY position \gexec
 CREATE TEMPORARY TABLE fixed_types AS
   SELECT oid, oid AS fixed FROM pg_type WHERE oid < 10000

@@ -40,7 +40,7 @@ func newReference(t *testing.T) *reference {
 	require.LongRun(t)
 	r := &reference{connection: differential.ConnectToNewDatabase(t, differential.GetReferenceURL(t)), call: &Call{Environment: &Environment{}}}
 	require.NoError(t, r.connection.Exec(t.Context(), `CREATE EXTENSION "uuid-ossp"; CREATE EXTENSION pgcrypto; CREATE EXTENSION citext; `+
-		`CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch`).Close())
+		`CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch; CREATE EXTENSION unaccent`).Close())
 	t.Cleanup(func() { t.Logf("%d comparisons, of which %d were refused", r.comparisonCount, r.refusalCount) })
 	return r
 }
@@ -196,6 +196,8 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 		}
 		if f.Name == "to_tsquery" && t == types.Text {
 			text = generateSearchQuery(r.random, "the;a;ships;Port:*;'bill of lading':A;north-east;1.5;','", 3)
+		} else if f.Extension == "pg_trgm" {
+			text = generateText(r.random, "a;b;ab;Ba; ; ;c1;é")
 		} else if slices.Contains(ConfiguredFunctions[:], f.Name) && t == types.Text {
 			text = generateText(r.random, documentParts)
 		} else if t == types.JSONPath || (t == types.SearchQuery || t == types.SearchVector) && r.random.IntN(4) > 0 {

@@ -3,8 +3,10 @@ package builtin
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -17,6 +19,21 @@ type trigram = [3]byte
 
 func compareTrigrams(left, right trigram) int { return bytes.Compare(left[:], right[:]) }
 
+// iterateTrigrams yields the trigrams of each word of text, padded with two spaces before it and one after it.
+func iterateTrigrams(text []byte) iter.Seq[trigram] {
+	return func(yield func(trigram) bool) {
+		blank, hasMore := trigram{' ', ' ', ' '}, true
+		for index, window := 0, blank; index <= len(text) && hasMore; index++ {
+			if index < len(text) && isAlphanumeric(text[index]) {
+				window = trigram{window[1], window[2], toLower(text[index])}
+				hasMore = yield(window)
+			} else if window != blank {
+				hasMore, window = yield(trigram{window[1], window[2], ' '}), blank
+			}
+		}
+	}
+}
+
 // listTrigrams returns the distinct trigrams of text in ascending order.
 func listTrigrams(text []byte) (trigrams []trigram) {
 	const deduplicationCount = 1 << 17 // It exceeds twice the number of possible trigrams.
@@ -24,20 +41,46 @@ func listTrigrams(text []byte) (trigrams []trigram) {
 		slices.SortFunc(trigrams, compareTrigrams)
 		return slices.Compact(trigrams)
 	}
-	blank := trigram{' ', ' ', ' '}
-	window := blank
-	for index := 0; index <= len(text); index++ {
-		if index < len(text) && isAlphanumeric(text[index]) {
-			window = trigram{window[1], window[2], toLower(text[index])}
-			trigrams = append(trigrams, window)
-		} else if window != blank {
-			trigrams, window = append(trigrams, trigram{window[1], window[2], ' '}), blank
-		}
-		if len(trigrams) >= deduplicationCount {
+	for next := range iterateTrigrams(text) {
+		if trigrams = append(trigrams, next); len(trigrams) >= deduplicationCount {
 			trigrams = deduplicate()
 		}
 	}
 	return deduplicate()
+}
+
+// computeWordSimilarity returns the greatest similarity of pattern to a run of the trigrams of text. A strict run consists of
+// whole words. As in PostgreSQL, the search is greedy: the start of the run only moves forward.
+func computeWordSimilarity(c *Call, pattern, text Value, isStrict bool) (best float32, _ error) {
+	sought, sequence := listTrigrams(pattern.Bytes()), slices.Collect(iterateTrigrams(text.Bytes()))
+	countSought := func(candidate trigram) int {
+		_, found := slices.BinarySearchFunc(sought, candidate, compareTrigrams)
+		return int(types.NewBool(found).Integer())
+	}
+	start, lastIndexes := -1, map[trigram]int{}
+	for end, current := range sequence {
+		if start < 0 && (isStrict || countSought(current) > 0) {
+			start = end
+		}
+		if lastIndexes[current] = end; isStrict && current[2] != ' ' || !isStrict && countSought(current) == 0 {
+			continue
+		}
+		if err := c.poll(); err != nil {
+			return 0, err
+		}
+		var greatest float32
+		commonCount, distinctCount := 0, 0
+		for index, previousStart := end, start; index >= previousStart; index-- {
+			if lastIndexes[sequence[index]] == index {
+				commonCount, distinctCount = commonCount+countSought(sequence[index]), distinctCount+1
+			}
+			if similarity := float32(commonCount) / float32(len(sought)+distinctCount-commonCount); similarity >= greatest && (!isStrict || sequence[index][1] == ' ') {
+				greatest, start = similarity, index
+			}
+		}
+		best = max(best, greatest)
+	}
+	return best, nil
 }
 
 func computeSimilarity(a []Value) float32 {
@@ -50,14 +93,21 @@ func computeSimilarity(a []Value) float32 {
 	return float32(commonCount) / float32(max(len(left)+len(right)-commonCount, 1))
 }
 
-// MeetsSimilarity implements the operator % of pg_trgm, whose threshold is a setting of the session.
-func MeetsSimilarity(arguments []Value, threshold float64) Value {
-	return types.NewBool(float64(computeSimilarity(arguments)) >= threshold)
-}
-
 func (t *table) addSimilarityFunctions() {
 	t.addScalar("pg_trgm.similarity", func(_ *Call, a []Value) (Value, error) { return query.NewReal(float64(computeSimilarity(a))), nil })
 	t.addScalar("pg_trgm.similarity_dist", func(_ *Call, a []Value) (Value, error) { return query.NewReal(float64(1 - computeSimilarity(a))), nil })
+	for _, prefix := range []string{"pg_trgm.word_similarity", "pg_trgm.strict_word_similarity"} {
+		for suffix, patternIndex := range map[string]int{"": 0, "_dist_op": 0, "_dist_commutator_op": 1} {
+			t.addScalar(prefix+suffix, func(c *Call, a []Value) (Value, error) {
+				similarity, err := computeWordSimilarity(c, a[patternIndex], a[1-patternIndex], strings.Contains(prefix, "strict"))
+				if suffix != "" {
+					similarity = 1 - similarity
+				}
+				return query.NewReal(float64(similarity)), err
+			})
+		}
+	}
+	t.addScalar("unaccent.unaccent", removeAccents)
 	t.addScalar("pg_trgm.show_trgm", func(_ *Call, a []Value) (Value, error) {
 		var texts []Value
 		for _, characters := range listTrigrams(a[0].Bytes()) {

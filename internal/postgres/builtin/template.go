@@ -1,7 +1,9 @@
 package builtin
 
 import (
+	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 
 	"quorate/internal/postgres/datetime"
@@ -24,6 +26,9 @@ func (t *table) addTemplates() {
 		format, err := c.lastNumberTemplate.load(aliasText(a[1]), template.ParseNumberTemplate)
 		if err != nil || len(a[1].Bytes()) == 0 {
 			return Value{}, err
+		}
+		if format.IsRoman() || format.IsScientific() {
+			return Value{}, newRefusal("RN and EEEE are not supported for input")
 		}
 		text, precision, scale := format.ReadNumber(aliasText(a[0]))
 		number, err := types.Numeric.ParseText(&c.Context, text)
@@ -82,6 +87,18 @@ func formatNumber(c *Call, value Value, valueType *types.Type, pattern string) (
 	if err != nil || pattern == "" {
 		return c.returnFormatted(nil, err)
 	}
+	if parsed.IsRoman() {
+		number := math.RoundToEven(types.GetFloat(value))
+		if !isFloatType(valueType) {
+			number = readNumber(value).Round(0, numeric.RoundNearest).ConvertToFloat(64)
+		}
+		if !(math.Abs(number) < math.MaxInt32) {
+			number = 0
+		}
+		return c.returnText(parsed.AppendRoman(c.getBuffer(), int(number)))
+	} else if parsed.IsScientific() {
+		return formatScientific(c, value, valueType, parsed.FractionCount())
+	}
 	scale, text := parsed.FractionCount(), ""
 	if number := types.GetFloat(value); !isFloatType(valueType) {
 		text = readNumber(value).Round(scale, numeric.RoundNearest).String()
@@ -92,4 +109,19 @@ func formatNumber(c *Call, value Value, valueType *types.Type, pattern string) (
 		text = strconv.FormatFloat(number, 'f', min(scale, max(precision-len(strconv.FormatFloat(math.Abs(number), 'f', 0, 64)), 0)), 64)
 	}
 	return c.returnFormatted(parsed.AppendNumber(c.getBuffer(), text))
+}
+
+func formatScientific(c *Call, value Value, valueType *types.Type, scale int) (Value, error) {
+	if isFloatType(valueType) || valueType == types.Int4 {
+		if number := types.GetFloat(value); !isInfinite(number) && !math.IsNaN(number) {
+			return c.returnText(fmt.Appendf(c.getBuffer(), "% .*e", scale, number))
+		}
+	} else if number, exponent := readNumber(value), 0; number.IsFinite() {
+		if number.Sign() != 0 {
+			exponent = number.GetExponent() - 1
+		}
+		significand, err := number.DivideWithScale(numeric.NewLarge(big.NewInt(1), -exponent), scale, numeric.RoundNearest)
+		return c.returnFormatted(fmt.Appendf(c.getBuffer(), "%s%se%+03d", map[bool]string{true: " "}[number.Sign() >= 0], significand, exponent), err)
+	}
+	return Value{}, newRefusal("to_char is not supported for NaN or an infinity")
 }

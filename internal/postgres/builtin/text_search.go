@@ -3,6 +3,7 @@ package builtin
 import (
 	"slices"
 
+	"quorate/internal/postgres/jsonb"
 	"quorate/internal/postgres/textsearch"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -32,24 +33,19 @@ var ConfiguredFunctions = [...]string{"to_tsquery", "plainto_tsquery", "phraseto
 
 func (t *table) addTextSearch() {
 	for index, name := range ConfiguredFunctions {
-		t.addScalar(name+"(regconfig,text)", func(c *Call, a []Value) (Value, error) {
-			analyzer := textsearch.Analyzer{Configuration: textsearch.Configuration(a[0].Integer()), Poll: c.poll}
-			switch {
-			case analyzer.String() == "":
-				return Value{}, newRefusal("the text search configuration with OID %d is not supported", a[0].Integer())
-			case name == "to_tsvector":
-				return types.NewSearchVector(analyzer.BuildVector(aliasText(a[1])))
+		for _, f := range t.matchFunctions(name) {
+			if f.ArgumentTypes[0] == types.Regconfig {
+				f.Scalar = func(c *Call, a []Value) (Value, error) { return analyzeText(c, f, a, textsearch.Syntax(index)) }
 			}
-			return types.NewSearchQuery(analyzer.BuildQuery(aliasText(a[1]), textsearch.Syntax(index)))
-		})
+		}
 	}
 	for name, vectorIndex := range map[string]int{"ts_match_vq": 0, "ts_match_qv": 1} {
 		t.addScalar(name, func(c *Call, a []Value) (Value, error) {
 			return newBool(readVector(a[vectorIndex]).Matches(c.readConstantQuery(a[1-vectorIndex])))
 		})
 	}
-	for _, f := range t.matchFunctions("ts_rank") {
-		f.Scalar = func(c *Call, a []Value) (Value, error) { return computeRank(c, a, f.ArgumentTypes[0].Element != nil) }
+	for _, f := range t.matchFunctions("ts_rank ts_rank_cd") {
+		f.Scalar = func(c *Call, a []Value) (Value, error) { return computeRank(c, f, a) }
 	}
 	for name, operator := range map[string]textsearch.Operator{"tsquery_and": textsearch.And, "tsquery_or": textsearch.Or, "tsquery_phrase": textsearch.Phrase} {
 		t.addScalar(name, func(_ *Call, a []Value) (Value, error) {
@@ -70,9 +66,41 @@ func (t *table) addTextSearch() {
 	t.addVectorFunctions()
 }
 
-func computeRank(c *Call, a []Value, hasWeights bool) (Value, error) {
+// analyzeText uses syntax only for a result of type tsquery.
+func analyzeText(c *Call, f *Function, a []Value, syntax textsearch.Syntax) (Value, error) {
+	analyzer := textsearch.Analyzer{Configuration: textsearch.Configuration(a[0].Integer()), Poll: c.poll}
+	switch {
+	case analyzer.String() == "":
+		return Value{}, newRefusal("the text search configuration with OID %d is not supported", a[0].Integer())
+	case f.Result == types.SearchQuery:
+		return types.NewSearchQuery(analyzer.BuildQuery(aliasText(a[1]), syntax))
+	case f.ArgumentTypes[1] == types.Text:
+		return types.NewSearchVector(analyzer.BuildVector(slices.Values([]string{aliasText(a[1])})))
+	}
+	document, err := readJSON(a[1], f.ArgumentTypes[1])
+	if err != nil {
+		return Value{}, err
+	}
+	return types.NewSearchVector(analyzer.BuildVector(func(yield func(string) bool) { document.visitStrings(yield) }))
+}
+
+// visitStrings passes the strings of v that are no keys. It ignores the result of visit.
+func (v jsonValue) visitStrings(visit func(string) bool) {
+	if v.getKind() == jsonb.KindString {
+		visit(string(v.getString()))
+	} else if v.getKind() >= jsonb.KindArray {
+		isKey := false
+		for child := range v.iterateChildren() {
+			if isKey = !isKey && v.getKind() == jsonb.KindObject; !isKey {
+				child.visitStrings(visit)
+			}
+		}
+	}
+}
+
+func computeRank(c *Call, f *Function, a []Value) (Value, error) {
 	weights := textsearch.DefaultWeights
-	if hasWeights {
+	if f.ArgumentTypes[0].Element != nil {
 		elements, err := readList(a[0])
 		switch {
 		case err != nil || len(elements) < len(weights):
@@ -89,7 +117,11 @@ func computeRank(c *Call, a []Value, hasWeights bool) (Value, error) {
 		}
 		a = a[1:]
 	}
-	rank, err := readVector(a[0]).ComputeRank(c.readConstantQuery(a[1]), weights, getOptional(a, 2, Value{}).Integer(), c.poll)
+	compute := textsearch.Vector.ComputeRank
+	if f.Name == "ts_rank_cd" {
+		compute = textsearch.Vector.ComputeCoverRank
+	}
+	rank, err := compute(readVector(a[0]), c.readConstantQuery(a[1]), weights, getOptional(a, 2, Value{}).Integer(), c.poll)
 	return query.NewReal(float64(rank)), err
 }
 

@@ -48,6 +48,7 @@ var AvailableExtensions = []AvailableExtension{
 	{"hstore", "1.8", "data type for storing sets of (key, value) pairs"},
 	{"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"},
 	{"pgcrypto", "1.4", "cryptographic functions"},
+	{"unaccent", "1.1", "text search dictionary that removes accents"},
 	{"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"},
 }
 

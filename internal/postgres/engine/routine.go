@@ -86,7 +86,11 @@ func (h routineHost) BeginWrite(verb string, isNested bool) error {
 func (h routineHost) RunDefinition(sql string, node *ast.Node) error {
 	outer, inner := h.statement, *h.statement
 	inner.SQL, inner.Parameters, inner.ParameterTypes, h.statement = sql, nil, nil, &inner
-	defer func() { h.statement = outer }()
+	outerInputs, outerBuffer := h.planInputs, h.parameterBuffer // CREATE TABLE AS runs a plan of its own.
+	h.parameterBuffer = nil
+	defer func() {
+		h.statement, h.planInputs, h.parameterBuffer = outer, outerInputs, outerBuffer
+	}()
 	var err error
 	if block := node.GetDoStmt(); block != nil {
 		err = h.runBlock(block)

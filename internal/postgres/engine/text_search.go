@@ -24,14 +24,14 @@ func getSearchConfiguration(c *builtin.Call, _ []query.Value) (query.Value, erro
 	return types.Regconfig.ParseText(&c.Context, name.Bytes())
 }
 
-func callWithConfiguration(c *builtin.Call, name string, text query.Value) (query.Value, error) {
+func callWithConfiguration(c *builtin.Call, name string, textType *types.Type, text query.Value) (query.Value, error) {
 	configuration, err := getSearchConfiguration(c, nil)
 	if err != nil {
 		return query.Value{}, err
 	}
 	overloads := builtin.FindFunctions(name)
 	index := slices.IndexFunc(overloads, func(f *builtin.Function) bool {
-		return slices.Equal(f.ArgumentTypes, []*types.Type{types.Regconfig, types.Text})
+		return slices.Equal(f.ArgumentTypes, []*types.Type{types.Regconfig, textType})
 	})
 	return overloads[index].Evaluate(c, []query.Value{configuration, text})
 }
@@ -40,15 +40,20 @@ func init() {
 	builtin.Implement("get_current_ts_config", getSearchConfiguration)
 	for _, name := range builtin.ConfiguredFunctions {
 		builtin.Implement(name+"(text)", func(c *builtin.Call, arguments []query.Value) (query.Value, error) {
-			return callWithConfiguration(c, name, arguments[0])
+			return callWithConfiguration(c, name, types.Text, arguments[0])
+		})
+	}
+	for _, documentType := range []*types.Type{types.JSON, types.JSONB} {
+		builtin.Implement("to_tsvector("+documentType.Name+")", func(c *builtin.Call, arguments []query.Value) (query.Value, error) {
+			return callWithConfiguration(c, "to_tsvector", documentType, arguments[0])
 		})
 	}
 	builtin.Implement("ts_match_tt ts_match_tq", func(c *builtin.Call, arguments []query.Value) (_ query.Value, queryError error) {
 		searchQuery := arguments[1]
 		if searchQuery.Kind() == query.KindText {
-			searchQuery, queryError = callWithConfiguration(c, "plainto_tsquery", searchQuery)
+			searchQuery, queryError = callWithConfiguration(c, "plainto_tsquery", types.Text, searchQuery)
 		}
-		vector, err := callWithConfiguration(c, "to_tsvector", arguments[0])
+		vector, err := callWithConfiguration(c, "to_tsvector", types.Text, arguments[0])
 		if err = cmp.Or(err, queryError); err != nil {
 			return query.Value{}, err
 		}

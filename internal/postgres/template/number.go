@@ -21,13 +21,15 @@ type NumberTemplate struct {
 	sign                string
 	signPosition        int
 	hasPoint, isTrimmed bool
+	// notation is "RN", "EEEE" or "".
+	notation string
 }
 
 // ParseNumberTemplate returns a result that aliases template.
 func ParseNumberTemplate(template string) (*NumberTemplate, error) {
 	items, err := readItems(itemReader{rest: template, keywords: &numberKeywords})
 	t := &NumberTemplate{items: items, firstZero: -1}
-	for _, next := range items {
+	for index, next := range items {
 		switch next.keyword {
 		case "0", "9":
 			if t.sign == "PR" {
@@ -48,7 +50,11 @@ func ParseNumberTemplate(template string) (*NumberTemplate, error) {
 			if t.sign, t.signPosition = strings.Replace(next.keyword, "SG", "MI", 1), t.wholeCount; t.hasPoint {
 				t.signPosition = -1
 			}
-		case "EEEE", "RN", "V", "PL":
+		case "EEEE", "RN":
+			if err := t.setNotation(index); err != nil {
+				return nil, err
+			}
+		case "V", "PL":
 			return nil, newRefusal(next.text, "for a number")
 		}
 	}

@@ -1,6 +1,7 @@
 package textsearch
 
 import (
+	"iter"
 	"strings"
 
 	"quorate/internal/query"
@@ -16,9 +17,11 @@ const (
 	English Configuration = 13283
 )
 
+var configurationNames = map[Configuration]string{Simple: "simple", English: "english"}
+
 // String returns "" for an unknown OID.
 func (c Configuration) String() string {
-	return map[Configuration]string{Simple: "simple", English: "english"}[c]
+	return configurationNames[c]
 }
 
 // FindConfiguration takes a name in lower case.
@@ -38,10 +41,10 @@ type Analyzer struct {
 	Poll func() error
 }
 
-// visitLexemes passes each lexeme of text with its position, counted from 1. Stop words only take a position.
-func (a Analyzer) visitLexemes(text string, visit func(lexeme string, position int)) error {
+// visitLexemes passes each lexeme of text with its position, counted after positionCount, and returns the new count.
+// A stop word only takes a position.
+func (a Analyzer) visitLexemes(text string, positionCount int, visit func(lexeme string, position int)) (int, error) {
 	const maxStemmedBytes = 1000
-	positionCount := 0
 	t := tokenizer{text: text, poll: a.Poll, visit: func(token string, isWord bool) {
 		if len(token) > maxLexemeBytes {
 			return
@@ -61,14 +64,15 @@ func (a Analyzer) visitLexemes(text string, visit func(lexeme string, position i
 		}
 		visit(lexeme, min(positionCount, maxPosition))
 	}}
-	return t.run()
+	err := t.run()
+	return positionCount, err
 }
 
-// BuildVector implements to_tsvector.
-func (a Analyzer) BuildVector(text string) (Vector, error) {
-	var vector Vector
-	indexes, byteCount := map[string]int{}, 0
-	err := a.visitLexemes(text, func(lexeme string, position int) {
+// BuildVector implements to_tsvector. It leaves a position free after each text that has added a lexeme.
+func (a Analyzer) BuildVector(texts iter.Seq[string]) (vector Vector, err error) {
+	indexes, byteCount, positionCount, hasLexeme := map[string]int{}, 0, 0, false
+	addLexeme := func(lexeme string, position int) {
+		hasLexeme = true
 		index, exists := indexes[lexeme]
 		if !exists {
 			if byteCount > maxVectorBytes { // Encode refuses it.
@@ -80,6 +84,14 @@ func (a Analyzer) BuildVector(text string) (Vector, error) {
 		if entry := &vector[index]; len(entry.Positions) < maxPositionCount-1 {
 			entry.Positions = append(entry.Positions, NewPosition(position, 0))
 		}
-	})
+	}
+	for text := range texts {
+		if hasLexeme = false; err == nil {
+			positionCount, err = a.visitLexemes(text, positionCount, addLexeme)
+		}
+		if hasLexeme {
+			positionCount++
+		}
+	}
 	return vector.Normalize(), err
 }

@@ -9,10 +9,14 @@ import (
 func (v Vector) findEntries(operand *Query) Vector {
 	start, _ := slices.BinarySearchFunc(v, operand.Lexeme, func(entry Entry, lexeme string) int { return strings.Compare(entry.Lexeme, lexeme) })
 	end := start
-	for end < len(v) && (v[end].Lexeme == operand.Lexeme || operand.IsPrefix && strings.HasPrefix(v[end].Lexeme, operand.Lexeme)) {
+	for end < len(v) && operand.acceptsLexeme(v[end].Lexeme) {
 		end++
 	}
 	return v[start:end]
+}
+
+func (q *Query) acceptsLexeme(lexeme string) bool {
+	return lexeme == q.Lexeme || q.IsPrefix && strings.HasPrefix(lexeme, q.Lexeme)
 }
 
 func (q *Query) acceptsWeight(position Position) bool {
@@ -98,7 +102,7 @@ func (v Vector) locateMatches(q *Query) (result matchSet) {
 			offset, right.offsets = right.offsets[0]+rightShift, right.offsets[1:]
 		}
 		if combine(isInLeft != left.isComplement, isInRight != right.isComplement) != result.isComplement {
-			result.offsets = append(result.offsets, offset)
+			result.offsets = append(result.offsets, offset&maxPosition) // It wraps around in PostgreSQL too.
 		}
 	}
 	return result

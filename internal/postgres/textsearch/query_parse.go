@@ -89,7 +89,7 @@ func (p *queryParser) convertWords(text string, model Query, operator Operator) 
 		return &model
 	}
 	lastPosition := 0
-	err := p.analyzer.visitLexemes(text, func(lexeme string, position int) {
+	_, err := p.analyzer.visitLexemes(text, 0, func(lexeme string, position int) {
 		if operand := model; position == maxPosition {
 			p.fail(newSizeError())
 		} else if operand.Lexeme = lexeme; p.countNode() {

@@ -54,10 +54,7 @@ func (v Vector) ComputeRank(q *Query, weights Weights, normalization int64, poll
 	} else {
 		rank = v.rankByFrequency(operands, weights)
 	}
-	length := 0
-	for _, entry := range v {
-		length += max(len(entry.Positions), 1)
-	}
+	length := v.countWords()
 	divideByLogarithm := func(count int) { rank = float32(float64(rank) / (portablemath.Log(float64(count+1)) / math.Ln2)) }
 	if normalization&byLogarithmOfLength != 0 {
 		divideByLogarithm(length)
@@ -75,6 +72,13 @@ func (v Vector) ComputeRank(q *Query, weights Weights, normalization int64, poll
 		rank /= rank + 1
 	}
 	return rank, err
+}
+
+func (v Vector) countWords() (count int) {
+	for _, entry := range v {
+		count += max(len(entry.Positions), 1)
+	}
+	return count
 }
 
 // getRankedPositions puts a lexeme without positions at the last one.

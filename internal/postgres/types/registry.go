@@ -97,6 +97,7 @@ func implementTypes() {
 		}
 	}
 	implement(configurationCodec, query.KindInteger, CollationBinary, Regconfig)
+	implement(dictionaryCodec, query.KindInteger, CollationBinary, typesByName["regdictionary"])
 	implement(searchVectorCodec, query.KindBlob, CollationBinary, SearchVector)
 	implement(searchQueryCodec, query.KindBlob, CollationBinary, SearchQuery)
 }

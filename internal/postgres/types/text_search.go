@@ -72,3 +72,22 @@ var configurationCodec = &codec{
 		return referenceCodec.appendText(c, t, output, value)
 	},
 }
+
+// UnaccentDictionary is the only value of type regdictionary. The extension unaccent creates it.
+const UnaccentDictionary = 15020
+
+var dictionaryCodec = &codec{
+	parseBinary: parseOIDBinary, appendBinary: appendIntegerBinary,
+	parseText: func(c *Context, t *Type, input []byte) (Value, error) {
+		if names, _ := SplitIdentifiers(string(input), '.'); len(names) > 0 && names[len(names)-1] == "unaccent" {
+			return query.NewInteger(UnaccentDictionary), nil
+		}
+		return referenceCodec.parseText(c, t, input)
+	},
+	appendText: func(c *Context, t *Type, output []byte, value Value) ([]byte, error) {
+		if value.Integer() == UnaccentDictionary {
+			return append(output, "unaccent"...), nil
+		}
+		return referenceCodec.appendText(c, t, output, value)
+	},
+}

@@ -10,3 +10,6 @@ SELECT * FROM item ORDER BY id;
 DO $$ DECLARE c CURSOR FOR SELECT 1; BEGIN OPEN c; RAISE NOTICE '%', c; END $$;
 -- refused
 DO $$ DECLARE c SCROLL CURSOR FOR SELECT 1; n int; BEGIN OPEN c; FETCH LAST FROM c INTO n; END $$;
+CREATE FUNCTION copy_items(suffix text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE copied AS SELECT * FROM item; RETURN suffix; END $$;
+SELECT copy_items('done'), 7;
+SELECT count(*) FROM copied;

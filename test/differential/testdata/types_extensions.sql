@@ -77,3 +77,8 @@ SELECT 'ROOT'::address;
 DROP EXTENSION citext CASCADE;
 SELECT 'a'::address;
 SELECT * FROM account ORDER BY name;
+CREATE EXTENSION unaccent;
+CREATE FUNCTION simplify(text) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT public.unaccent('public.unaccent', $1) $$;
+CREATE INDEX ON account (simplify(name));
+INSERT INTO account VALUES ('Größe Æ Œuvre ½ é');
+SELECT unaccent(name), 'groe' <% simplify(name), name %> 'Smyt', 'smyth' <<% name, word_similarity('robert', name) FROM account WHERE simplify(name) <> 'x' ORDER BY name;
