@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxExpressionBytes bounds the SQL of an expression, which can grow exponentially where operands are repeated.
-	maxExpressionBytes = 16 << 20
+	// The SQL of an expression can grow exponentially where operands are repeated. maxRenderedBytes bounds the sum over
+	// all expressions and their operands, and so the work.
+	maxExpressionBytes, maxRenderedBytes = 16 << 20, 64 << 20
 	// maxArgumentCount leaves room, within SQLite's limit of 1,000, for the OID of a function and those of the types.
 	maxArgumentCount = 499
 )
@@ -26,8 +27,8 @@ func renderExpr(r *renderer, expression ir.Expr) string {
 	if sql == "" {
 		sql = renderNode(r, expression)
 	}
-	if len(sql) > maxExpressionBytes {
-		panic(failure{query.NewSQLError(sqlstate.StatementTooComplex, "statement is too complex: an expression compiles to more than %d MiB", maxExpressionBytes>>20)})
+	if r.renderedBytes += len(sql); r.renderedBytes > maxRenderedBytes || len(sql) > maxExpressionBytes {
+		panic(failure{query.NewSQLError(sqlstate.StatementTooComplex, "statement is too complex: its expressions compile to more than %d MiB", maxExpressionBytes>>20)})
 	}
 	return sql
 }

@@ -88,6 +88,7 @@ type planner struct {
 	plan           *Plan
 	statement      *ir.Statement
 	aliasCount     int
+	renderedBytes  int
 	isLiteralBound []bool
 	// sharedTables holds the common tables of the outermost WITH, which any step may read.
 	sharedTables map[*ir.CommonTable]*sharedTable

@@ -232,7 +232,8 @@ func (b *selectBuilder) nestProjection(inner *projection, extra string) (extraCo
 	if b.hasAggregates && b.query.Select.GroupBy == nil { // Only an aggregate in its list makes a SELECT a grouped one.
 		values = append(values, "count(*)")
 	}
-	if b.orderAndLimit == "" && ir.GetUsage(inner.expressions...).IsVolatile {
+	// SQLite would copy a subquery to each use of its column.
+	if usage := ir.GetUsage(inner.expressions...); b.orderAndLimit == "" && (usage.IsVolatile || usage.Sources != nil) {
 		b.orderAndLimit = barrier
 	}
 	return b.nestQuery(b.formatSelect(false, formatTargets(values), inner), inner)
