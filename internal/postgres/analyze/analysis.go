@@ -32,6 +32,8 @@ type analysis struct {
 	slots []ir.Literal
 	// parameters is nil in a text that cannot have any.
 	parameters *parameterList
+	// procedureCall is that of CALL, or nil.
+	procedureCall *ast.FuncCall
 	// storedDepth counts the stored texts between the statement and this text.
 	storedDepth int
 	*statementState

@@ -31,7 +31,8 @@ type Context struct {
 func AnalyzeStatement(c Context, node *ast.Node) (*ir.Statement, error) {
 	return runAnalysis(c, func(s *scope) *ir.Statement {
 		s.parameters = newParameterList(s)
-		statement := &ir.Statement{Database: c.Scope.Database, Literals: s.slots}
+		node = convertCall(s, node)
+		statement := &ir.Statement{Database: c.Scope.Database, Literals: s.slots, IsCall: s.procedureCall != nil}
 		switch selection := node.GetSelectStmt(); {
 		case selection == nil:
 			if statement.Write = analyzeWrite(s, node); c.ChooseResultTypes != nil {

@@ -172,7 +172,9 @@ func (site *callSite) bindArguments(s *scope, match functionCandidate) *ir.Call 
 	case function.Variadic != nil && !site.passesArray && len(site.arguments) >= parameterCount:
 		elements := site.arguments[parameterCount-1:]
 		array := &ir.Array{Typed: ir.NewTyped(requireValue(overload.GetArrayType(elements[0].GetType().Type))), Elements: elements}
-		call.Arguments = append(slices.Clip(site.arguments[:parameterCount-1]), array)
+		if call.Arguments = append(slices.Clip(site.arguments[:parameterCount-1]), array); function.IsRoutine() {
+			completeRoutineCall(s, call)
+		}
 	default:
 		call.Arguments = make([]ir.Expr, parameterCount)
 		for index, position := range site.listPositions(function) {
@@ -232,6 +234,7 @@ func analyzeCall(s *scope, node *ast.FuncCall) ir.Expr {
 		}
 	}
 	match, castTarget := site.resolveFunction(s)
+	checkRoutineKind(s, node, match.Overload, site.name)
 	if castTarget == nil && match.Overload.Kind != builtin.KindScalar && match.Overload.Kind != builtin.KindSetReturning {
 		return analyzeAggregate(s, node, site.bindArguments(s, match))
 	}

@@ -51,6 +51,9 @@ func DescribeRoutine(database *catalog.Database, routine *catalog.Routine) *buil
 	}
 	for _, input := range routine.ListInputs() {
 		function.ArgumentTypes, function.ArgumentNames = append(function.ArgumentTypes, database.GetType(input.Type)), append(function.ArgumentNames, input.Name)
+		if input.Mode == catalog.ModeVariadic {
+			function.Variadic = database.GetType(input.Type).Element
+		}
 		if input.Default != nil {
 			function.Defaults = append(function.Defaults, input.Default.SQL)
 		}

@@ -9,6 +9,8 @@ import (
 type Statement struct {
 	Query *Query
 	Write *Write
+	// IsCall marks CALL, whose Query selects the procedure and returns nothing.
+	IsCall bool
 	// Database is the catalog in which the names were resolved.
 	Database       *catalog.Database
 	ParameterTypes []*types.Type

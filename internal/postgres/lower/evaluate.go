@@ -11,7 +11,7 @@ import (
 // statement is a SELECT of one simple expression. The statement must have no literals, and its Inputs an Environment.
 func CompileExpression(statement *ir.Statement) func(*Inputs) (query.Value, error) {
 	q := statement.Query
-	if q == nil || q.Select == nil || len(q.Columns) != 1 || q.With != nil || q.Limit != nil || q.Offset != nil {
+	if q == nil || statement.IsCall || q.Select == nil || len(q.Columns) != 1 || q.With != nil || q.Limit != nil || q.Offset != nil {
 		return nil
 	}
 	if s := q.Select; s.From != nil || s.Where != nil || s.IsGrouped || len(q.ListOutputs()) > 1 {

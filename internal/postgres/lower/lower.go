@@ -36,8 +36,11 @@ func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrd
 			body.With = nil
 			lowerPulledTables(p, nil, func(w ir.Walker) { w.WalkQuery(&body) })
 			hoistCalls(p, statement.Query)
-			r := p.newRenderer()
-			r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
+			if r := p.newRenderer(); statement.IsCall {
+				plan.Verb, plan.ReturnsRows, plan.Columns = "CALL", false, nil
+			} else {
+				r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
+			}
 		}
 		if lowerUnreadWrites(p); plan.probe != nil || plan.guards != nil {
 			plan.variants = &variantCache{plans: map[variantKey]*Plan{}}
