@@ -159,7 +159,7 @@ func GetPayload(results *query.Collector) ([]byte, error) {
 }
 
 func (u *Upload) renewLease() {
-	for timeutil.Sleep(u.leaseContext, renewalInterval); u.leaseContext.Err() == nil; timeutil.Sleep(u.leaseContext, renewalInterval) {
+	for timeutil.Sleep(u.leaseContext, renewalInterval) {
 		_, _ = u.runStep(u.leaseContext, query.LoadRenew, nil) // If the rows expire, their next use fails.
 	}
 }

@@ -145,6 +145,9 @@ func (e *Executor) insertCopiedRows(source *copySource, columns []*catalog.Colum
 	if isRowByRow {
 		return e.copyRowByRow(table, columns)
 	}
+	if source.keys != nil {
+		columns = append(slices.Clip(columns), source.keys.column)
+	}
 	sql, err := e.formatCopyInsert(table, columns)
 	if err != nil {
 		return 0, err

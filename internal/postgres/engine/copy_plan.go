@@ -29,6 +29,8 @@ type CopyPlan struct {
 	NotNullColumns []int
 	// Defaults holds, in the encoding of query.AppendValues, the record of a row without fields.
 	Defaults []byte
+	// HasSerialKey says that the rowid is no field, and that the rows are numbered after Target.LastRowid.
+	HasSerialKey bool
 }
 
 // CopyField describes the column of one field.
@@ -43,7 +45,9 @@ type CopyField struct {
 }
 
 // ComputeHash omits the defaults, which may depend on the time, and the target, which has its own hash.
-func (p CopyPlan) ComputeHash() uint64 { return xxh3.Hash(staged.Encode(p.Fields)) }
+func (p CopyPlan) ComputeHash() uint64 {
+	return xxh3.Hash(staged.Encode([]any{p.Fields, p.HasSerialKey}))
+}
 
 // listCopyFields returns false if a conversion needs the catalog.
 func (e *Executor) listCopyFields(columns []*catalog.Column) (fields []CopyField, isSelfContained bool) {
@@ -63,8 +67,21 @@ func (e *Executor) planCopy(table *catalog.Relation, columns []*catalog.Column, 
 	}
 	fields, takesRecords := e.listCopyFields(columns)
 	takesRecords = takesRecords && plan.Target.TakesRecords && !isRowByRow && !e.checksChangedRows(table)
+	if e.statement.TransactionTime != 0 { // No append is possible, and a repetition should have the same result.
+		plan.Target.LastRowid = 0
+	}
+	keys, err := e.findSerialKeys(table, columns)
+	if plan.HasSerialKey = keys != nil && takesRecords; plan.HasSerialKey && (plan.Target.IsEmpty || e.statement.TransactionTime == 0) {
+		plan.Target.LastRowid, err = keys.predictLastValue()
+	}
+	if err != nil {
+		return plan, err
+	}
 	defaults := make([]query.Value, plan.Target.ColumnCount)
 	for _, column := range table.ListColumns() {
+		if plan.HasSerialKey && column == keys.column {
+			continue
+		}
 		if column.IsNotNull || column.Number == table.RowidColumn {
 			plan.NotNullColumns = append(plan.NotNullColumns, column.Number-1)
 		}
@@ -124,6 +141,9 @@ type CopyConverter struct {
 func (p CopyPlan) NewConverter(options *copyformat.Options, context types.Context) *CopyConverter {
 	reader := codec.NewReader(p.Defaults)
 	c := &CopyConverter{plan: p, options: options, context: context, defaults: query.ReadValues(&reader, nil), rowidColumn: p.Target.RowidColumn}
+	if p.HasSerialKey {
+		c.rowidColumn = -1
+	}
 	c.hintsRowids.Store(p.Target.IsEmpty && p.Target.RowidColumn < 0 && len(p.Target.Indexes) == 0)
 	for _, field := range p.Fields {
 		dataType := types.FindByOID(field.Type)

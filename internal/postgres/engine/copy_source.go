@@ -19,10 +19,12 @@ type copySource struct {
 	executor *Executor
 	context  *types.Context
 	load     *staged.Load
-	options  *copyformat.Options
-	table    *catalog.Relation
-	columns  []copyColumn
-	reader   *copyformat.Reader
+	// keys, if set, supplies a further value after those of columns.
+	keys    *serialKeys
+	options *copyformat.Options
+	table   *catalog.Relation
+	columns []copyColumn
+	reader  *copyformat.Reader
 	// lineNumber is that of the last row. hasEnded says that no row remains.
 	lineNumber int64
 	hasEnded   bool
@@ -159,6 +161,12 @@ func (s *copySource) readRow() ([]query.Value, error) {
 	_, found, err := read()
 	if s.hasEnded = !found && err == nil; !found {
 		return nil, err
+	}
+	if s.keys != nil {
+		key, err := s.keys.takeValue()
+		if s.row = append(s.row, key); err != nil {
+			return nil, err
+		}
 	}
 	if len(s.row) > directColumnCount {
 		s.packed = types.AppendRow(s.packed[:0], s.row[directColumnCount:])

@@ -28,11 +28,15 @@ func (e *Executor) openLoad(source *copySource, columns []*catalog.Column, isRow
 		return 0, err
 	}
 	fields, _ := e.listCopyFields(columns)
-	if load.RowCount > 0 && load.PlanHash != (CopyPlan{Fields: fields}).ComputeHash() {
+	keys, err := e.findSerialKeys(source.table, columns)
+	if err != nil {
+		return 0, err
+	}
+	if load.RowCount > 0 && load.PlanHash != (CopyPlan{Fields: fields, HasSerialKey: keys != nil}).ComputeHash() {
 		return 0, staged.ErrTargetChanged
 	}
 	source.load = load
-	if isRowByRow || !load.CanAttach() {
+	if isRowByRow || e.checksChangedRows(source.table) || !load.CanAttach() {
 		return 0, nil
 	}
 	if err := e.requestAccess(AccessTransaction, "COPY FROM"); err != nil {
@@ -42,8 +46,16 @@ func (e *Executor) openLoad(source *copySource, columns []*catalog.Column, isRow
 	if err := e.connection.ExcludeWrites(source.table.GetSource()); err != nil {
 		return 0, err
 	}
+	if source.keys = keys; keys != nil {
+		if isDrawn, err := keys.drawRange(load.LastRowid-load.RowCount+1, load.LastRowid); !isDrawn {
+			return 0, err
+		}
+	}
 	if isAttached, err := load.Attach(); !isAttached {
 		return 0, err
+	}
+	if keys != nil {
+		keys.next = keys.end
 	}
 	source.lineNumber += load.RowCount
 	return load.RowCount, nil

@@ -1,11 +1,18 @@
 package pgwire
 
 import (
+	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"quorate/internal/bulkload"
+	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 )
+
+// keepAliveInterval is a fraction of the idle timeout of a transaction.
+const keepAliveInterval = 5 * time.Second
 
 // copyThroughUpload stages the rows outside the transaction, and then queues the one statement that inserts them.
 func (c *connection) copyThroughUpload(run *execution, input *copyInput) error {
@@ -14,6 +21,7 @@ func (c *connection) copyThroughUpload(run *execution, input *copyInput) error {
 	if err != nil {
 		return err
 	}
+	stopKeepingAlive := c.keepTransactionAlive(upload.Statement)
 	for isLast := false; !isLast && err == nil; {
 		var chunk bulkload.Chunk
 		if chunk, isLast, err = input.readChunk(); err == nil {
@@ -24,7 +32,7 @@ func (c *connection) copyThroughUpload(run *execution, input *copyInput) error {
 	if err == nil {
 		state.load, state.chunk, err = upload.Finish(c.ctx)
 	}
-	if err == nil {
+	if stopKeepingAlive(); err == nil {
 		c.session.OnTransactionEnd(upload.Discard)
 		return c.executeSQL(run)
 	}
@@ -36,6 +44,26 @@ func (c *connection) copyThroughUpload(run *execution, input *copyInput) error {
 		_, err = c.runForAdapter(run, nil)
 	}
 	return err
+}
+
+// keepTransactionAlive keeps an open transaction from its idle timeout, as a running statement does. The caller must
+// not use the session until it has called stop.
+func (c *connection) keepTransactionAlive(statement query.Statement) (stop func()) {
+	if !c.session.IsOpen() {
+		return func() {}
+	}
+	statementContext := c.ctx
+	ctx, cancel := context.WithCancel(statementContext)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for timeutil.Sleep(ctx, keepAliveInterval) {
+			_, _ = c.session.Describe(statementContext, &statement) // If the transaction has ended, its next statement fails.
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 func (c *connection) beginUpload(run *execution) (*bulkload.Upload, error) {

@@ -59,7 +59,9 @@ func TestLargeCopyEqualsASmallOneForEachKindOfTable(t *testing.T) {
 	for _, setup := range []string{
 		"CREATE TABLE t (id int PRIMARY KEY, " + columns + " UNIQUE, CHECK (amount > 0)); CREATE INDEX ON t (lower(kind) DESC, amount) WHERE id > 9",
 		"CREATE TYPE k AS ENUM ('toll', 'fuel'); CREATE TABLE t (gone int, note text, id bigint, amount float8, kind k, day date DEFAULT '2026-01-01'); ALTER TABLE t DROP gone",
-		"CREATE TABLE t (number serial PRIMARY KEY, id int, " + columns + ")",
+		"CREATE TABLE t (number serial PRIMARY KEY, id int, " + columns + " UNIQUE)",
+		"CREATE TABLE t (id int, number bigint GENERATED ALWAYS AS IDENTITY (START 70) PRIMARY KEY, " + columns + "); INSERT INTO t (id, kind) VALUES (0, '')",
+		"CREATE TABLE t (number serial PRIMARY KEY, id int, " + columns + "); INSERT INTO t VALUES (9000, 0, '')",
 		"CREATE TABLE t (id int, " + columns + ", twice numeric GENERATED ALWAYS AS (2 * amount) STORED)",
 		"CREATE TABLE p (kind text PRIMARY KEY); INSERT INTO p VALUES ('fuel'), ('toll'); CREATE TABLE t (id text PRIMARY KEY, " + columns + ", FOREIGN KEY (kind) REFERENCES p)",
 		"CREATE TABLE t (id int PRIMARY KEY, " + columns + "); INSERT INTO t VALUES (1, 'first')",
@@ -78,6 +80,7 @@ func TestLargeCopyEqualsASmallOneForEachKindOfTable(t *testing.T) {
 					t.Fatalf("%s: COPY reported %d rows and the error %v, expected %d rows", setup, rowCount, err, rowsPerCopy)
 				}
 			}
+			executeSQL(t, client, "INSERT INTO t (id, kind) VALUES (-1, 'toll')")
 			digests[index] = queryText(t, client, "SELECT md5(string_agg(t::text, ';' ORDER BY id)) FROM t")
 			requireCleanFile(t, node, url)
 		}
