@@ -41,9 +41,10 @@ type Context struct {
 	// SessionID is query.Statement.SessionID. EndsTransaction limits DISCARD TEMP to the actions of ON COMMIT.
 	SessionID       uint64
 	EndsTransaction bool
-	RunKey          RunKey
-	Values          *types.Context
-	Storage         Storage
+	// TransactionTime and StatementTime are those of query.Statement, or 0 if its runs must not share a validation.
+	TransactionTime, StatementTime int64
+	Values                         *types.Context
+	Storage                        Storage
 }
 
 // Result is the effect of a statement.

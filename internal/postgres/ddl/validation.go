@@ -17,16 +17,11 @@ func OnlyValidates(statement *ast.AlterTableStmt) bool {
 	})
 }
 
-// RunKey is equal for the runs that may share the result of a validation: those of one statement of a transaction block, or
-// otherwise those on one schema, which a restore changes too. The zero value shares nothing.
-type RunKey struct {
-	SessionID, SchemaVersion       uint64
-	TransactionTime, StatementTime int64
-}
-
+// validationKey identifies a constraint and one statement of an interactive transaction, which may take several runs.
 type validationKey struct {
-	RunKey
-	constraint catalog.OID
+	sessionID                      uint64
+	transactionTime, statementTime int64
+	constraint                     catalog.OID
 }
 
 // passedValidations holds the latest scans that found no violation.
@@ -35,12 +30,12 @@ var passedValidations struct {
 	keys []validationKey
 }
 
-// validateOnce skips the scan if an earlier run of the statement has passed it. A concurrent write to the table makes a long
-// write or a transaction run again, and that run would block the table's writes while it scans.
+// validateOnce skips the scan if an earlier run of the statement has passed it. A concurrent write to the table makes the
+// transaction run again, and its commit would block the table's writes while it scans.
 func (s storageChange) validateOnce(changed relationChange, constraint *catalog.Constraint) {
 	const maxKeyCount = 256
-	key := validationKey{s.RunKey, constraint.OID}
-	isReusable := s.work.onlyValidates && s.RunKey != RunKey{} && !changed.after.SkipsForeignKeys
+	key := validationKey{s.SessionID, s.TransactionTime, s.StatementTime, constraint.OID}
+	isReusable := s.work.onlyValidates && s.StatementTime != 0 && !changed.after.SkipsForeignKeys
 	passed := &passedValidations
 	passed.Lock()
 	hasPassed := isReusable && slices.Contains(passed.keys, key)

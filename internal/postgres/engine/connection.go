@@ -37,6 +37,8 @@ type Connection interface {
 	// IsNewCluster reports whether the catalog starts as catalog.Initial.
 	IsNewCluster() bool
 	HasDeferredViolations() bool
+	// OfferSubstitute implements staged.Connection.
+	OfferSubstitute(sql string) (isDone bool, _ error)
 	// DeferForeignKeys defers every foreign key, or ends that and forgets the violations since. It outdates SQLite's programs.
 	DeferForeignKeys(isDeferred bool) error
 	// LockTable locks the SQLite table with name. Its error is returned as a DeliveryError.
@@ -51,8 +53,6 @@ type Connection interface {
 	RedefineTables(definitionsByName map[string]string) error
 	// EditSchema implements staged.Connection.
 	EditSchema(sql string) error
-	// GetSchemaVersion identifies the committed schema, or returns 0.
-	GetSchemaVersion() uint64
 	// EndSchemaChange follows AccessSchema. If hasNewCatalog is set, it makes every connection call Executor.ForgetSchema.
 	EndSchemaChange(hasNewCatalog bool) error
 }

@@ -25,23 +25,13 @@ func (s definitionStorage) UseDatabase(database *catalog.Database) {
 	s.names.scope.Database, s.names.key = database, nil
 }
 
-func (e *Executor) getRunKey() ddl.RunKey {
-	switch statement := e.statement; {
-	case e.transaction.hasWritten: // Another run could see other rows.
-		return ddl.RunKey{}
-	case statement.StatementTime != 0:
-		return ddl.RunKey{SessionID: statement.SessionID, TransactionTime: statement.TransactionTime, StatementTime: statement.StatementTime}
-	}
-	return ddl.RunKey{SchemaVersion: e.connection.GetSchemaVersion()}
-}
-
 func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.Result, error) {
 	context := ddl.Context{
 		Catalog: e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage,
 		SessionUser: e.names.sessionUser, SessionID: e.statement.SessionID, EndsTransaction: e.names.user == "" && len(e.statement.Parameters) > 0,
 	}
-	if _, runsQueries := storage.(definitionStorage); runsQueries {
-		context.RunKey = e.getRunKey()
+	if _, runsQueries := storage.(definitionStorage); runsQueries && !e.transaction.hasWritten { // After a write, another run could see other rows.
+		context.TransactionTime, context.StatementTime = e.statement.TransactionTime, e.statement.StatementTime
 	}
 	if context.Scope.Database != nil && ddl.ChangesTemporaryRoutines(node) {
 		return ddl.ExecuteForSession(context, node)

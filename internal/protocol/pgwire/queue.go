@@ -102,6 +102,7 @@ func (c *connection) enqueueExecution(run *execution) {
 	c.queue.executions = append(c.queue.executions, *run)
 	c.queue.settings = c.settings.Current
 	c.queue.hasWrite = c.queue.hasWrite || run.IsWrite
+	c.queue.hasMixedTimeouts = c.queue.hasMixedTimeouts || run.Postgres != nil && run.Postgres.Validates // It needs the same execution.
 	c.queue.locksRows = c.queue.locksRows || run.Postgres != nil && run.LocksRows
 	c.queue.mayChangeSettings = run.Postgres != nil && run.Postgres.MayChangeSettings
 	c.queue.byteCount += run.EstimateBytes() + len(run.parameterData) + valueOverheadBytes*run.ParameterCount

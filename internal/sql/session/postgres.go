@@ -39,8 +39,6 @@ type postgresState struct {
 	connection postgresConnection
 	// storeSequence is compiled on demand.
 	storeSequence *sqlite.Statement
-	// schemaHashes describes the loaded schema of a reader.
-	schemaHashes schemaHashes
 }
 
 // recordReservedName notes that a statement uses what only package engine may. Any user can see those tables in

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/syntax"
 )
 
@@ -13,26 +14,35 @@ import (
 func (c *postgresConnection) RedefineTables(definitionsByName map[string]string) error {
 	s, names := c.session, slices.Sorted(maps.Keys(definitionsByName))
 	var edits strings.Builder
-	literals := make([]string, len(names))
-	for index, name := range names {
-		literals[index] = syntax.QuoteString(name)
-		fmt.Fprintf(&edits, "UPDATE sqlite_schema SET sql = %s WHERE name = %s;", syntax.QuoteString(definitionsByName[name]), literals[index])
+	var rowids []int64
+	hasTrigger := false
+	for _, name := range names {
+		literal := syntax.QuoteString(name)
+		err := s.ForEachRow("SELECT rowid, type FROM sqlite_schema WHERE tbl_name = "+literal, func(row []query.Value) error {
+			kind := string(row[1].Bytes())
+			if rowids, hasTrigger = append(rowids, row[0].Integer()), hasTrigger || kind == "trigger"; kind == "table" {
+				fmt.Fprintf(&edits, "UPDATE sqlite_schema SET sql = %s WHERE rowid = %d;", syntax.QuoteString(definitionsByName[name]), row[0].Integer())
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
-	var triggerCount int64
 	cookie, err := s.QueryInteger(schemaCookieSQL)
-	if err == nil && len(names) > 0 {
-		triggerCount, err = s.QueryInteger("SELECT count(*) FROM sqlite_schema WHERE type = 'trigger' AND tbl_name IN (" + strings.Join(literals, ", ") + ")")
-	}
 	if err != nil {
 		return err
-	}
-	if loadedCookie, found := s.GetLoadedCookie(); !found || int64(loadedCookie) != cookie || triggerCount > 0 {
+	} else if hasTrigger {
 		return s.EditSchema(edits.String())
 	}
 	s.transaction.traits |= TraitWrites | TraitStateful | TraitChangesSchema
-	err = s.ExecuteTrusted(fmt.Sprintf("PRAGMA writable_schema=ON; %s PRAGMA writable_schema=OFF; %s=%d", &edits, schemaCookieSQL, cookie+1))
+	s.markReparsedTables(names)
+	// The query makes the loaded schema current.
+	err = s.ExecuteTrusted(fmt.Sprintf("SELECT 1 FROM sqlite_schema LIMIT 1; PRAGMA writable_schema=ON; %s PRAGMA writable_schema=OFF; %s=%d",
+		&edits, schemaCookieSQL, cookie+1))
 	if err == nil {
-		err = s.ReloadTables(names, int32(cookie+1))
+		s.SetSchemaCookie(uint32(cookie + 1))
+		err = s.UpdateSchema(names, rowids, len(names) > 0)
 	}
 	if err != nil {
 		s.MarkBroken(err)
@@ -40,5 +50,20 @@ func (c *postgresConnection) RedefineTables(definitionsByName map[string]string)
 	return err
 }
 
-// GetSchemaVersion implements engine.Connection.
-func (c *postgresConnection) GetSchemaVersion() uint64 { return c.session.definitions.schemaVersion }
+// markReparsedTables makes TryToUpdateSchema restore the order of the tables' foreign keys, even if their definitions change back.
+func (s *Session) markReparsedTables(names []string) {
+	shared := s.definitions.snapshot
+	if shared == nil || len(names) == 0 {
+		return
+	}
+	marked := *shared
+	marked.tables, marked.tablesByName = slices.Clone(shared.tables), maps.Clone(shared.tablesByName)
+	for _, name := range names {
+		if table := shared.tablesByName[name]; table != nil {
+			changed := *table
+			changed.hash = 0
+			marked.tables[slices.Index(shared.tables, table)], marked.tablesByName[name] = &changed, &changed
+		}
+	}
+	s.definitions.snapshot = &marked
+}

@@ -24,6 +24,8 @@ type PostgresCommand struct {
 	MayChangeSettings bool
 	// NeedsOwnTransaction marks CREATE DATABASE and DROP DATABASE.
 	NeedsOwnTransaction bool
+	// Validates marks VALIDATE CONSTRAINT, whose scan blocks no write in an interactive transaction.
+	Validates bool
 	// PositionOffset is the number of characters that precede Command.SQL in the client's text.
 	PositionOffset int
 	// Copy is set for COPY. COPY TO has KindSQL.
@@ -120,6 +122,8 @@ func classifyPostgresSQL(statement string) (Command, error) {
 		case token.Kind != scan.Word:
 		case token.IsWord("returning"):
 			command.ReturnsRows = true
+		case token.IsWord("validate"):
+			details.Validates = verb.IsWord("alter")
 		case token.IsWord("set_config"):
 			details.MayChangeSettings = true
 		case token.IsWord("function"), token.IsWord("procedure"):
