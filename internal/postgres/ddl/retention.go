@@ -67,7 +67,7 @@ func checkRetention(c *change, table *catalog.Relation) {
 	if !period.IsFinite() || period.Sign() < 0 {
 		fail(sqlstate.InvalidParameterValue, `%s is "%s", but must be finite and not negative`, catalog.RetentionPeriodOption, retention.Period)
 	}
-	columnType := c.Scope.Database.GetType(resolveColumn(table, retention.Column).Type).GetBase()
+	columnType := c.Scope.GetType(resolveColumn(table, retention.Column).Type).GetBase()
 	_, hasUnit := catalog.RetentionUnits[retention.Unit]
 	switch columnType {
 	case types.Timestamptz, types.Timestamp, types.Date:

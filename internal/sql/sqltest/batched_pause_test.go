@@ -82,7 +82,7 @@ func TestFailedBatchedStatementIsFinishedExactlyOnce(t *testing.T) {
 
 func TestCanceledPausedStatementKeepsItsErrorAndMayStartAgain(t *testing.T) {
 	node, request := newJobNode(t, pausingSchema), newKeyedBatchedRequest("key", incrementSQL)
-	node.executeFailing(request)
+	requireContains(t, node.executeFailing(request).Message, "is paused")
 	require.NoError(t, node.Jobs.CancelJob(t.Context(), api.GetJobID("key")))
 	node.restartWriter()
 	requireEqual(t, len(node.listJobs()), 0)
