@@ -38,6 +38,7 @@ Single runs through psql on 3 cores of a busy machine, in ms:
 
 ## Remaining
 
-- Sequelize's `findOrCreate` needs `pg_temp`. The job queues need `LISTEN`, and partly procedures and composite types.
+- A procedure is a function without a result that only `CALL` may name. `COMMIT` in one would end the statement's own transaction, and is refused, as are output parameters.
+- A cursor holds all its rows from `OPEN` on, and cannot leave its call. Polymorphic parameters need a compiled body for each set of types.
 - A function that a query calls for each row compiles its SQLite statements again at each call, and cannot write.
 - `docs/postgres-functions.md` lists the refusals and the differences.

@@ -72,14 +72,12 @@ func (c *Call) reserveElements(count int) error {
 	return c.reserve(count * (decodedElementBytes / copyCount))
 }
 
-// memoryUse tells how the memory of a function depends on its arguments.
+// memoryUse tells how the memory of a function depends on its arguments. By default, it builds values of about their size.
 type memoryUse uint8
 
 const (
-	// copiesArguments means that the function builds values of about their size.
-	copiesArguments memoryUse = iota
 	// readsArguments means that its result is small or a part of an argument.
-	readsArguments
+	readsArguments memoryUse = iota + 1
 	// decodesElements means that it also lists the elements of its arguments that are arrays or hstores.
 	decodesElements
 )

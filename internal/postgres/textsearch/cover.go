@@ -5,7 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/portablemath"
+	"quorate/internal/sql/sqlstate"
 )
 
 const byDistanceOfCovers = 4
@@ -33,6 +35,10 @@ func (v Vector) listOccurrences(q *Query) (occurrences []occurrence) {
 	return occurrences
 }
 
+func (q *Query) hasNegation() bool {
+	return q != nil && (q.Operator == Not || q.Left.hasNegation() || q.Right.hasNegation())
+}
+
 func buildVector(occurrences []occurrence) Vector {
 	v := make(Vector, len(occurrences))
 	for index, next := range occurrences {
@@ -44,6 +50,9 @@ func buildVector(occurrences []occurrence) Vector {
 // ComputeCoverRank implements ts_rank_cd. A cover is a shortest run of words that matches q.
 func (v Vector) ComputeCoverRank(q *Query, weights Weights, normalization int64, poll func() error) (_ float32, err error) {
 	occurrences := v.listOccurrences(q)
+	if len(occurrences) > 0 && occurrences[len(occurrences)-1].GetOffset() == maxPosition && q.hasNegation() {
+		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "ts_rank_cd is not supported for a negation in a text of more than %d words", maxPosition-1)
+	}
 	matches := func(first, last int) bool {
 		err = cmp.Or(err, poll())
 		return err != nil || buildVector(occurrences[first:last+1]).Matches(q)
