@@ -171,7 +171,7 @@ func runCommandInto(f *frame, s *command) error {
 	if err != nil {
 		return err
 	}
-	if f.rowCount = set.rowCount; !s.isDynamic && set.plan != nil {
+	if f.rowCount = set.rowCount; !s.isDynamic && set.plan != nil && set.plan.Verb != "CALL" {
 		f.setFound(set.rowCount > 0)
 	}
 	switch returnsRows := set.plan != nil && set.plan.ReturnsRows; {

@@ -60,7 +60,7 @@ func (f *frame) declareParameters(arguments []query.Value) {
 			_ = v.setValue(f.runner.getValues(), arguments[0]) // The types of its fields exist.
 			arguments = arguments[1:]
 		}
-		if parameter.Mode != catalog.ModeIn && !isSQL {
+		if parameter.IsOutput() && !isSQL {
 			f.outputs = append(f.outputs, len(f.variables))
 		}
 		if f.variables = append(f.variables, v); parameter.Name != "" {

@@ -39,7 +39,7 @@ func (p *parser) parseStatement() []statement {
 		return []statement{&command{text: newFragment("SELECT " + p.readTextUntil(";")), discardsRows: true}}
 	case p.matchesAt(0, "open", "fetch", "close"):
 		return []statement{parseCursorCommand(p)}
-	case p.matchesAt(0, "move", "commit", "rollback", "call", "set", "reset"):
+	case p.matchesAt(0, "move", "commit", "rollback", "set", "reset"):
 		refuseSyntax(strings.ToUpper(p.peekToken().Text))
 	}
 	return []statement{parseCommand(p, ";")}

@@ -113,7 +113,7 @@ func isDefinition(node *ast.Node) bool {
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_SelectStmt:
 		return statement.SelectStmt.IntoClause != nil
-	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt:
+	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt, *ast.Node_CallStmt:
 		return false
 	}
 	return true
