@@ -33,15 +33,33 @@ Milliseconds through psql, one run each, on three cores of a busy machine. Each 
 | Creating all tables | 32,000 | 19,500 | 12,300 |
 | `ALTER TABLE ADD COLUMN`; the next read | 52; 47 | 53; 43 | 0.7; 0.5 |
 
-Half of the first creation time was a set of all constraint names, built for each statement. What remains is SQLite parsing its whole schema, once in each
-connection after each change. That is the worst ratio now.
+Half of the first creation time was a set of all constraint names, built for each statement. Then 73% of a schema change was SQLite parsing its whole schema,
+in the changing session and in each other connection. Both now parse only the changed tables:
+
+| Milliseconds | Before | After | PostgreSQL 18 |
+|---|---|---|---|
+| `ADD COLUMN` or `DROP COLUMN` | 81 | 16 | 2.0 |
+| `COMMENT`, then a read | 138 | 22 | 3.1 |
+| A transaction with four changes and an `UPDATE` | 1,044 | 147 | 6.4 |
+| A change that is rolled back | 124 | 75 | 2.6 |
+| A change, then a list of the tables | 188 | 93 | 10.5 |
+
+Loading tables on first use was rejected, because SQLite enforces a foreign key only if its child table is loaded. A private connection that has changed the
+schema is still closed, which costs each such transaction one complete load.
 
 Keys exposed two traps in SQLite's search for the terms of an `OR`. It compares the hidden argument column again, which read as NULL and gave no rows, and it unites
 the searches by rowid, so that must not be an ordinal.
 
+## Validation beside writes
+
+Inserts into a table of 2.1 million rows stalled for 2.1 s during `VALIDATE CONSTRAINT`: a long write abandons its scan at the first conflict, and then blocks the table.
+Writes already obey a constraint that is `NOT VALID`, so one scan of any later version proves it. The statement now runs in an interactive transaction without a
+lock, and its repeated runs reuse the result. The longest stall is 16 ms. A first version also recorded the run against the recorder, which reads no rows, as a proof.
+
 ## Other measurements
 
-- `BenchmarkDialects` on three cores, beside the database `quorate`: a point read takes 0.64 against 0.46 µs, and an update 5.4 to 6.2 against 4.5 to 5.2 µs.
+- `BenchmarkPointStatements` on three cores, beside the database `quorate`: an update takes 3.8 against 3.4 µs, and an insert 2.9 against 2.1 µs. In the main job,
+  `Session.Run` is 29% against 27% of the leader's profile, and 20% against 16% with only writes. Throughput on the shared machine varied by more than that.
 - `pgbench -i -s 10` on one node takes 10.5 s. `COPY` costs 2.3 µs a row, but runs in the transaction, then on the writer until that gives up, and then as a job.
   Turning the primary key into the rowid takes 3.5 s, of which 2 s is an abandoned attempt on an idle writer.
 - pgbench's TPC-B script on three nodes that share three cores with it, through a follower, 8 clients, scale 5: 535 to 612 transactions a second. With the leader
@@ -54,13 +72,12 @@ the searches by rowid, so that must not be an ordinal.
 
 ## Remaining work, in order
 
-1. `COPY` is limited to the 96 MiB of a transaction's log, which stops the restore of a dump with a larger table. A key that references a later chunk of the same
-   table fails. `WHERE`, `DEFAULT` and `ON_ERROR` are refused.
-2. The main job has not run in a PostgreSQL database.
-3. `NOT VALID` and `VALIDATE CONSTRAINT` are accepted, but a validation or a rewrite of a large table is a long write.
+1. `CREATE TYPE ... AS` and columns of composite types, the most frequent refusal in PostgreSQL's regression files. Then `NOT ENFORCED`, `ALTER DATABASE` and
+   `ALTER ROLE` with `SET`, `CREATE COLLATION`, deferring an immediate foreign key, a domain over a domain, and row-level security.
+2. A schema change takes time in proportion to the number of objects: it scans `sqlite_schema` and copies the catalog's maps.
+3. A rewrite of a large table is a long write. `COPY` refuses `WHERE`, `DEFAULT` and `ON_ERROR`.
 4. Two transactions that define objects in one database conflict if their results show OIDs.
-5. `GRANT`, temporary tables, `LISTEN`, composite types, temporary duplicates in deferrable unique keys, the size functions,
-   `CREATE DATABASE ... TEMPLATE`, the schema `sqlite`, and `quorate migrate`.
-6. `pg_type` lacks the row types of the catalog's own relations and the domains of `information_schema`. `pg_proc` lacks the functions with `internal` arguments.
-7. Small differences: 23503 names no constraint if `SET DEFAULT` sets the key that is being deleted; `ON UPDATE CASCADE` does not copy a change of scale, such as 1.0 to 1.00;
-   `pg_proc` lacks the functions of extensions; `UNLOGGED` is not recorded, so `pg_dump` omits it.
+5. `CREATE DATABASE ... TEMPLATE`. `pg_type` lacks the row types of the catalog's own relations and the domains of `information_schema`. `pg_proc` lacks the
+   functions with `internal` arguments, and those of extensions.
+6. Small differences: 23503 names no constraint if `SET DEFAULT` sets the key that is being deleted; `ON UPDATE CASCADE` does not copy a change of scale, such as 1.0 to 1.00;
+   `enumsortorder`, and the name of an array type that collides, can differ.
