@@ -1,7 +1,8 @@
 package rowlock
 
 const (
-	changeSlotCount = 1 << 15
+	// A key seems changed once two others have used its slot. At 100,000 keys per second, that must be rare within a transaction.
+	changeSlotCount = 1 << 18
 	// useMask turns a key into the one under which its uses in ModeShared are recorded.
 	useMask Key = 0x5bd1e995
 )
@@ -11,6 +12,8 @@ type recentChanges struct {
 	slots [changeSlotCount]changeSlot
 	// definitionSequence is the last version that may lack a write with ChangeSet.ChangesDefinition.
 	definitionSequence uint64
+	// allKeysSequence is the last version that may lack a write whose keys are not known exactly.
+	allKeysSequence uint64
 }
 
 // changeSlot is exact for the key that changed last. Its sequences name the last version that may lack a change.
@@ -32,10 +35,7 @@ func (c *recentChanges) recordChange(key Key, mode Mode, outdatedSequence uint64
 }
 
 func (c *recentChanges) recordChangeOfAllKeys(outdatedSequence uint64) {
-	for index := range c.slots {
-		slot := &c.slots[index]
-		slot.keySequence, slot.otherKeySequence = max(slot.keySequence, outdatedSequence), max(slot.otherKeySequence, outdatedSequence)
-	}
+	c.allKeysSequence = max(c.allKeysSequence, outdatedSequence)
 }
 
 // getOutdatedSequence returns the last version that may lack a write with which a lock in mode would have conflicted.
@@ -54,7 +54,7 @@ func (c *recentChanges) getOutdatedSequence(key Key, mode Mode) uint64 {
 func (c *recentChanges) findSequence(key Key) uint64 {
 	slot := &c.slots[key%changeSlotCount]
 	if slot.key == key {
-		return slot.keySequence
+		return max(slot.keySequence, c.allKeysSequence)
 	}
-	return slot.otherKeySequence
+	return max(slot.otherKeySequence, c.allKeysSequence)
 }
