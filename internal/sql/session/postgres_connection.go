@@ -65,7 +65,7 @@ func (c *postgresConnection) EndSchemaChange(hasNewCatalog bool) error {
 	if err != nil || cookie != c.schemaCookie {
 		return err
 	}
-	return s.ExecuteTrusted(fmt.Sprintf("%s; %s=%d", flushVirtualTablesSQL, schemaCookieSQL, cookie+1))
+	return c.RedefineTables(nil)
 }
 
 // RunStep implements engine.Connection.
