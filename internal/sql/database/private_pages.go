@@ -32,6 +32,9 @@ var privatePagesPool, pageBufferPool sync.Pool
 // PrivatePages holds changed pages in memory, and further ones in a temporary file. The pages that a DELETE erases
 // take no space.
 type PrivatePages struct {
+	// ExtraBufferCount is added to maxBufferedPageCount.
+	ExtraBufferCount int
+
 	slots     map[uint32]pageSlot
 	slotCount uint32
 	freeSlots []uint32
@@ -113,7 +116,7 @@ func (p *PrivatePages) getFileOffset(slot uint32) int64 {
 
 // addBuffer makes the next slot one in memory, unless a slot is in the file or a limit has been reached.
 func (p *PrivatePages) addBuffer() {
-	if count := len(p.buffers); int(p.slotCount) > count || count == maxBufferedPageCount || count >= minBufferedPageCount && p.budget.IsScarce() || !p.budget.TryAcquire(pagestore.PageSize) {
+	if count := len(p.buffers); int(p.slotCount) > count || count == maxBufferedPageCount+p.ExtraBufferCount || count >= minBufferedPageCount && p.budget.IsScarce() || !p.budget.TryAcquire(pagestore.PageSize) {
 		return
 	}
 	buffer, _ := pageBufferPool.Get().(*[pagestore.PageSize]byte)
