@@ -37,6 +37,7 @@ type trial struct {
 	ledger       history.Ledger
 	entryChecker history.EntryChecker
 	receipts     receiptHistory
+	mirror       feedMirror
 	isStopping   atomic.Bool
 }
 
@@ -117,6 +118,7 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	}
 	startTask(&workers, t.generateInvoices)
 	startTask(&workers, t.rewritePadding)
+	startTask(&checkers, t.maintainMirror)
 	startTask(&checkers, t.sampleViews)
 	startTask(&checkers, t.countFollowerReads)
 	startTask(&checkers, t.checkEpochs)
@@ -134,7 +136,7 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 	t.epochs.sealEpoch(ctx)
 	close(t.epochs.sealed)
 	checkers.Wait()
-	err := errors.Join(t.checkReceipts(ctx), t.checkFinalBalances(ctx))
+	err := errors.Join(t.checkReceipts(ctx), t.checkFinalBalances(ctx), t.checkFinalMirror(ctx))
 	if err == nil {
 		err = t.checkResolutionAfterRestore(ctx)
 	}
@@ -160,7 +162,7 @@ func (t *trial) startCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.createIsolationTables(ctx)
+	return errors.Join(t.createIsolationTables(ctx), t.createMirrorSlot(ctx))
 }
 
 func (t *trial) checkFinalBalances(ctx context.Context) error {
