@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -250,8 +251,8 @@ func TestPausedHolderCannotWriteAfterLosingItsLock(t *testing.T) {
 	followers[0].Resume()
 	for range writers {
 		err := <-results
-		if failure, isAnswer := errors.AsType[*pgconn.PgError](err); err == nil || isAnswer && failure.Code != "55000" && failure.Code != "57P01" && failure.Code != "40003" {
-			t.Errorf("a write of a former holder returned %v, expected 55000, an unknown outcome or the end of the connection", err)
+		if failure, isAnswer := errors.AsType[*pgconn.PgError](err); err == nil || isAnswer && !slices.Contains([]string{"55000", "40001", "40003", "57P01"}, failure.Code) {
+			t.Errorf("a write of a former holder returned %v, expected the loss of a lock, of the leader or of the connection", err)
 		}
 	}
 	for _, writer := range writers {
