@@ -15,7 +15,9 @@ type Member struct {
 	Incarnation string `json:"incarnation"`
 	Role        string `json:"role"`
 	// HasSlot is false for a standby learner.
-	HasSlot         bool   `json:"has_slot"`
+	HasSlot bool `json:"has_slot"`
+	// IsReplica says that the region of the member has no slot, so that it never votes unless an operator says so.
+	IsReplica       bool   `json:"replica,omitempty"`
 	PeerAddress     string `json:"peer_addr"`
 	HTTPAddress     string `json:"http_addr"`
 	PostgresAddress string `json:"postgres_addr"`
@@ -39,6 +41,11 @@ const (
 	OperationReadmit = "readmit"
 	OperationReplace = "replace"
 	OperationResize  = "resize"
+	// OperationSwitch moves the slots to Region.
+	OperationSwitch = "switch"
+	// OperationPromote makes the replica that receives it, which must have Incarnation and no leader, the only voter of a new cluster.
+	// The call returns before that has happened.
+	OperationPromote = "promote"
 )
 
 // MemberChange is an operator's request to change the membership.
@@ -49,6 +56,7 @@ type MemberChange struct {
 	Incarnation string `json:"incarnation,omitempty"`
 	NewNodeID   string `json:"new_node_id,omitempty"`
 	VoterCount  int    `json:"count,omitempty"`
+	Region      string `json:"region,omitempty"`
 }
 
 // MembershipEvent is one committed change to one row of the view.

@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // Values of Status.State.
 const (
 	StateLeader    = "leader"
@@ -26,7 +28,7 @@ type Status struct {
 	State        string `json:"state"`
 	// Reason says why the node is in State and, if an operator must act, what to do.
 	Reason string `json:"reason"`
-	// Ready is true only on a committed, caught-up voter in contact with a leader.
+	// Ready is true only on a committed, caught-up voter or replica in contact with a leader.
 	Ready           bool    `json:"ready"`
 	Leader          string  `json:"leader"`
 	Term            uint64  `json:"term"`
@@ -37,6 +39,8 @@ type Status struct {
 	CheckpointIndex uint64  `json:"checkpoint_index"`
 	DatabaseBytes   int64   `json:"database_bytes"`
 	UptimeSeconds   float64 `json:"uptime_seconds"`
+	// LastLogTime is the leader's time at the last write in the log. Only a replica without a leader reports it.
+	LastLogTime time.Time `json:"last_log_time,omitzero"`
 	// SnapshotCount is the number of snapshots that this process has installed.
 	SnapshotCount int `json:"snapshot_count"`
 	// FailureTolerance is the number of further voters that can fail without a loss of service.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (f *serveFlags) register(flags *pflag.FlagSet) {
 	config, listen := &f.config.Node, &f.config.Listen
 	flags.StringVar(&config.ClusterName, "cluster-name", "", "name shared by the nodes of one cluster; omit it for a standalone node")
 	flags.StringVar(&f.nodeID, "node-id", "", "durable identity of this node; required in a cluster")
-	flags.StringVar(&config.Addresses.Zone, "zone", "", "failure domain of this node, such as an availability zone or a rack")
+	flags.StringVar(&config.Addresses.Zone, "zone", "", "failure domain of this node, such as a rack; with REGION/ZONE, a node outside the regions of the voters is a replica")
 	flags.StringVar(&config.PreferredLeaderZone, "preferred-leader-zone", "", "--zone that leads unless another is faster")
 	flags.StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "directory for the log and the database")
 	addRuntimeDirectoryFlag(flags, &config.RuntimeDirectory)
@@ -134,8 +135,8 @@ func (f *serveFlags) resolveIdentity() error {
 	if !namePattern.MatchString(f.nodeID) {
 		return fmt.Errorf("--node-id must match %s, got %q", namePattern, f.nodeID)
 	}
-	if zone := config.Addresses.Zone; zone != "" && !namePattern.MatchString(zone) {
-		return fmt.Errorf("--zone must match %s, got %q", namePattern, zone)
+	if zone := config.Addresses.Zone; zone != "" && slices.ContainsFunc(strings.SplitN(zone, membership.RegionSeparator, 2), func(part string) bool { return !namePattern.MatchString(part) }) {
+		return fmt.Errorf("--zone must be ZONE or REGION/ZONE, each of which must match %s, got %q", namePattern, zone)
 	}
 	config.NodeID = membership.NodeID(f.nodeID)
 	for index, address := range config.Join {

@@ -136,6 +136,8 @@ func describeRole(member api.Member, leader string) string {
 	switch {
 	case member.NodeID == leader:
 		return member.Role + " (leader)"
+	case member.IsReplica:
+		return member.Role + " (replica)"
 	case !member.HasSlot:
 		return member.Role + " (standby)"
 	default:

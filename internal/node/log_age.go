@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/api"
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/platform/timeutil"
@@ -36,7 +35,7 @@ type logAgeGuard struct {
 // judgeLogAge precedes Run.
 func (g *logAgeGuard) judgeLogAge() {
 	view := g.replicator.State().LatestView
-	lastTime, format := g.readLastTime()
+	lastTime, format := g.readLastTime(g.identity.Restored.Base.Index, g.identity.Restored.LastIndex)
 	if view.Index == 0 || !view.NeedsRelease060() && max(format, g.machine.GetClusterVersion()) < changeset.Format060 {
 		return // An earlier release recorded no time while it was idle.
 	}
@@ -54,9 +53,8 @@ func (g *logAgeGuard) judgeLogAge() {
 }
 
 // readLastTime returns the time of the last entry that has one, or zero, and the cluster version that this entry proves.
-func (g *logAgeGuard) readLastTime() (_ time.Time, clusterVersion uint64) {
-	restored := &g.identity.Restored
-	for index := restored.LastIndex; index > restored.Base.Index; index-- {
+func (g *logAgeGuard) readLastTime(baseIndex, lastIndex raft.Index) (_ time.Time, clusterVersion uint64) {
+	for index := lastIndex; index > baseIndex; index-- {
 		entries, err := g.identity.ReadEntries(index, index, 0)
 		if err != nil { // Applying the entry reports the damage.
 			break
@@ -123,12 +121,4 @@ func (n *Node) resumeCluster(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// ChangeMembers implements service.Cluster.
-func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
-	if change.Operation == api.OperationResume { // It is the one change that no leader can make.
-		return n.resumeCluster(ctx)
-	}
-	return n.memberAdministration.ChangeMembers(ctx, change)
 }

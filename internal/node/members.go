@@ -90,7 +90,7 @@ func describeView(view *membership.View, leader membership.NodeID) api.Members {
 		rows = view.OldMembers
 	}
 	for _, member := range rows {
-		members.Members = append(members.Members, describeMember(member))
+		members.Members = append(members.Members, describeMember(member, rows))
 	}
 	for _, nodeID := range view.Removed {
 		if rows.FindMember(nodeID) == nil {
@@ -100,11 +100,11 @@ func describeView(view *membership.View, leader membership.NodeID) api.Members {
 	return members
 }
 
-func describeMember(member membership.Member) api.Member {
+func describeMember(member membership.Member, rows membership.Members) api.Member {
 	return api.Member{
 		NodeID: string(member.NodeID), Incarnation: member.Incarnation.String(), Role: member.Role.String(), HasSlot: member.HasSlot,
 		PeerAddress: member.Addresses.Peer, HTTPAddress: member.Addresses.HTTP, PostgresAddress: member.Addresses.Postgres,
-		Zone: member.Addresses.Zone,
+		Zone: member.Addresses.Zone, IsReplica: rows.IsReplica(&member),
 	}
 }
 
@@ -129,8 +129,10 @@ func parseMemberChange(change api.MemberChange) (func(*replica.Replica) autopilo
 		return func(core *replica.Replica) autopilot.Result { return core.ReplaceMember(nodeID, newNodeID) }, nil
 	case api.OperationResize:
 		return func(core *replica.Replica) autopilot.Result { return core.ResizeCluster(change.VoterCount) }, nil
+	case api.OperationSwitch:
+		return func(core *replica.Replica) autopilot.Result { return core.SwitchRegion(change.Region) }, nil
 	}
-	return nil, query.NewError(query.ClassInvalid, "operation %q is not remove, readmit, replace or resize", change.Operation)
+	return nil, query.NewError(query.ClassInvalid, "operation %q is not remove, readmit, replace, resize or switch", change.Operation)
 }
 
 // applyMemberChange returns a delayReason if it stops waiting for a change that is still pending.
@@ -142,6 +144,9 @@ func (m *memberAdministration) applyMemberChange(ctx context.Context, change api
 	formerNodeID, err := m.findFormerNodeID(change.NodeID)
 	if err != nil {
 		return nil, err
+	}
+	if change.Operation == api.OperationSwitch && !m.UsesRelease060() {
+		return nil, query.NewError(query.ClassInvalid, "a switchover needs release 0.6.0 on every member")
 	}
 	mayHaveProposed := false
 	trackStep := func(core *replica.Replica) autopilot.Result {
@@ -187,7 +192,7 @@ func (m *memberAdministration) classifyInterruptedChange(change api.MemberChange
 	endsWithRemoval := change.Operation == api.OperationRemove ||
 		change.Operation == api.OperationReplace && successor != nil && successor.Role == membership.RoleVoter
 	switch {
-	case !mayHaveProposed:
+	case !mayHaveProposed, change.Operation == api.OperationSwitch: // The leader of the other region answers the repeated request.
 		return replicator.ErrNotServing
 	case endsWithRemoval && !view.IsJoint() && view.IsRemoved(membership.NodeID(change.NodeID)):
 		return nil // A leader steps down when its own removal commits.

@@ -61,6 +61,7 @@ type Node struct {
 	health    *health.Service
 	fences    *fenceKeeper
 	lostPages *lostPageKeeper
+	takeover  *regionTakeover
 	locks     *lockRecovery
 	logAges   *logAgeGuard
 	reports   *reportExchange
@@ -89,6 +90,7 @@ func newNode(config Config) *Node {
 	n.archives = &archiveManager{subsystems: s, disks: n.disks, reports: n.reports, logAges: n.logAges}
 	n.reports.archives, n.lostPages = n.archives, newLostPageKeeper(s, n.archives)
 	n.versions = &versionGate{subsystems: s}
+	n.takeover = &regionTakeover{subsystems: s, promotions: make(chan membership.ClusterID, 1)}
 	return n
 }
 
@@ -202,7 +204,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		n.machine.Run, n.Changes.Run, n.AdvisoryLocks.Run, n.Notifications.Run, n.TemporarySchemas.Run, n.memberRelay.run, n.userAdministration.run,
 		n.archives.run, n.disks.run, n.reports.run, n.versions.raiseClusterVersion, n.versions.stopAtOutdatedPeer,
-		n.fences.run, n.logAges.run, n.lostPages.run, logScrubber{n.subsystems}.run,
+		n.fences.run, n.takeover.run, n.logAges.run, n.lostPages.run, logScrubber{n.subsystems}.run,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}

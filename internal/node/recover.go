@@ -54,7 +54,7 @@ func DescribeSurvivor(dataDirectory string) (api.Status, error) {
 		status.Incarnation = inspection.Lineage[count-1].String()
 	}
 	for _, member := range view.Members {
-		status.Members = append(status.Members, api.MemberStatus{Member: describeMember(member)})
+		status.Members = append(status.Members, api.MemberStatus{Member: describeMember(member, view.Members)})
 	}
 	return status, nil
 }
@@ -72,6 +72,13 @@ func VerifyStopped(dataDirectory string) error {
 // The new cluster fences those with replacedIDs.
 func Recover(
 	ctx context.Context, dataDirectory, runtimeDirectory string, logger *slog.Logger, replacedIDs ...membership.ClusterID,
+) (membership.ClusterID, error) {
+	return recoverSurvivor(ctx, dataDirectory, runtimeDirectory, logger, true, replacedIDs...)
+}
+
+// recoverSurvivor reads the whole database first if verifiesPages is set. A node that has just run has been scrubbing it.
+func recoverSurvivor(
+	ctx context.Context, dataDirectory, runtimeDirectory string, logger *slog.Logger, verifiesPages bool, replacedIDs ...membership.ClusterID,
 ) (clusterID membership.ClusterID, err error) {
 	survivor, err := DescribeSurvivor(dataDirectory)
 	if err != nil {
@@ -97,7 +104,7 @@ func Recover(
 			runtimeDirectory)
 		return clusterID, errors.Join(err, store.Close())
 	}
-	if err := errors.Join(statemachine.CheckRecoverable(ctx, options, store.Restored), store.Close()); err != nil {
+	if err := errors.Join(statemachine.CheckRecoverable(ctx, options, store.Restored, verifiesPages), store.Close()); err != nil {
 		return clusterID, fmt.Errorf("use another survivor or a backup: %w", err)
 	}
 	// The lineage is erased first, because applying uncommitted entries leaves the old history.

@@ -62,12 +62,14 @@ func (n *Node) GetStatus() api.Status {
 			report, member.IsStalled = buildMemberReport(&status), member.IsStalled || isWaitingForSpace
 		}
 		status.Members = append(status.Members, api.MemberStatus{
-			Member: describeMember(member.Member), Reachable: member.IsReachable, Stalled: member.IsStalled,
+			Member: describeMember(member.Member, local.LatestView.Members), Reachable: member.IsReachable, Stalled: member.IsStalled,
 			MatchIndex: uint64(member.Match), AppliedIndex: uint64(member.Applied), MemberReport: report,
 		})
 	}
 	if local.Leader == nil {
-		n.fillLastKnownIndexes(status.Members)
+		if n.fillLastKnownIndexes(status.Members); n.takeover.isReplica() {
+			status.LastLogTime, _ = n.logAges.readLastTime(local.BaseIndex, local.DurableIndex)
+		}
 	} else if !local.IsLeader {
 		n.mergeLeaderReport(&status)
 	}

@@ -179,11 +179,12 @@ func (c *Cluster) planTakeover(member *membership.Member) *membership.View {
 	return nil
 }
 
-// listStandbys returns the responsive members without a slot.
+// listStandbys returns the responsive members without a slot that are no replicas.
 func (c *Cluster) listStandbys(members membership.Members) []*raft.Peer {
 	var standbys []*raft.Peer
 	for offset := range members {
-		if peer := c.FindPeer(&members[offset]); !members[offset].HasSlot && peer.IsResponsive {
+		if peer := c.FindPeer(&members[offset]); !members[offset].HasSlot && peer.IsResponsive && !members.IsReplica(&members[offset]) &&
+			peer.Process.Addresses.GetRegion() == members[offset].Addresses.GetRegion() {
 			standbys = append(standbys, peer)
 		}
 	}

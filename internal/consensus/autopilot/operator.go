@@ -119,6 +119,8 @@ func (c *Cluster) DecideReplace(oldID, newID membership.NodeID) Decision {
 		return newDecision(OutcomeRefused, "node %q is not a member", oldID)
 	case newMember == nil:
 		return newDecision(OutcomePending, "node %q has not joined; start it with --join", newID)
+	case c.View.Members.IsReplica(newMember):
+		return newDecision(OutcomeRefused, "node %q is a replica in another region; see `quorate region switch`", newID)
 	case c.View.IsRemoved(oldID) && newMember.Role == membership.RoleVoter:
 		return newDecision(OutcomeDone, "")
 	case newMember.HasSlot && c.View.HasSlot(oldID):

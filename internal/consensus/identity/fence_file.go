@@ -11,9 +11,9 @@ import (
 	"quorate/internal/storage/filesystem"
 )
 
-// These constants are persisted and cannot change.
+// These constants are persisted and cannot change. FenceName is that of the file in the data directory.
 const (
-	fenceName  = "fence"
+	FenceName  = "fence"
 	fenceMagic = "QRTFNC\r\n"
 )
 
@@ -23,12 +23,12 @@ func (s *Store) WriteFence(fence membership.Fence) error {
 		return err
 	}
 	content := codec.AppendChecksum(membership.AppendFence(append([]byte(fenceMagic), formatVersion), &fence))
-	return filesystem.ReplaceFile(s.config.Disk, filepath.Join(s.config.DataDirectory, fenceName), content)
+	return filesystem.ReplaceFile(s.config.Disk, filepath.Join(s.config.DataDirectory, FenceName), content)
 }
 
 // RemoveFence undoes WriteFence.
 func (s *Store) RemoveFence() error {
-	if err := s.config.Disk.Remove(filepath.Join(s.config.DataDirectory, fenceName)); err != nil {
+	if err := s.config.Disk.Remove(filepath.Join(s.config.DataDirectory, FenceName)); err != nil {
 		return err
 	}
 	return s.config.Disk.SyncDirectory(s.config.DataDirectory)
@@ -36,7 +36,7 @@ func (s *Store) RemoveFence() error {
 
 // ReadFence returns what WriteFence has stored, or nil. A damaged file fences the disk's cluster in favor of the zero ID.
 func (s *Store) ReadFence() (*membership.Fence, error) {
-	content, err := filesystem.ReadFile(s.config.Disk, filepath.Join(s.config.DataDirectory, fenceName))
+	content, err := filesystem.ReadFile(s.config.Disk, filepath.Join(s.config.DataDirectory, FenceName))
 	if errors.Is(err, fs.ErrNotExist) || mutation.IsEnabled(mutation.ForgetFenceAtStart) {
 		return nil, nil
 	} else if err != nil {

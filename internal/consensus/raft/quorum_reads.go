@@ -36,8 +36,8 @@ func (c *Core) EnableQuorumReads() { c.reads.quorum.isEnabled = true }
 // whose quorum this process will count, or 0 if the leader must confirm the read.
 func (c *Core) startQuorumRead() Index {
 	state, view := &c.reads.quorum, c.log.latestView()
-	// Only a committed index identifies a view.
-	if !state.isEnabled || view.IsJoint() || Index(view.Index) > c.log.commit {
+	// Only a committed index identifies a view. The voters are as far from a replica as the leader.
+	if !state.isEnabled || view.IsJoint() || Index(view.Index) > c.log.commit || !view.Members.HasVoter(c.incarnation) {
 		return 0
 	}
 	if state.view != view {

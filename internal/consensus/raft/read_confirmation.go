@@ -58,7 +58,7 @@ func (c *Core) handleReadRequest(message *Message) {
 }
 
 func (c *Core) mayExecuteReads(peer *progress) bool {
-	return c.log.latestView().HasSettledVoter(peer.incarnation) || mutation.IsEnabled(mutation.ConfirmReadForNonVoter)
+	return c.log.latestView().PermitsReads(peer.incarnation) || mutation.IsEnabled(mutation.ConfirmReadForNonVoter)
 }
 
 func (c *Core) flushReadReplies() {

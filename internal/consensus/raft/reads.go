@@ -67,7 +67,7 @@ func newReadState(config *Config) readState {
 }
 
 // RequestRead starts the confirmation of a linearizable read on this process, which must be the serving
-// leader or an exact voter. Each successful call yields one result from TakeReadResult, in order. All
+// leader, an exact voter or a replica. Each successful call yields one result from TakeReadResult, in order. All
 // calls before the next TakeMessages share one round or request.
 func (c *Core) RequestRead() error {
 	if err := c.checkReadEligibility(); err != nil {
@@ -117,7 +117,7 @@ func (c *Core) checkReadEligibility() error {
 		return ErrNotServing
 	case c.role == roleLeader:
 		return nil
-	case !c.log.latestView().HasSettledVoter(c.incarnation) && !mutation.IsEnabled(mutation.ReadOnNonVoter):
+	case !c.log.latestView().PermitsReads(c.incarnation) && !mutation.IsEnabled(mutation.ReadOnNonVoter):
 		return ErrNotServing
 	case c.reads.isLagging && !mutation.IsEnabled(mutation.HoldReadsWhileLagging):
 		return ErrLagging

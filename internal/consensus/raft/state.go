@@ -73,7 +73,7 @@ func (c *Core) State() State {
 	}
 	state.IsCaughtUp = c.isDatabaseUsable && (state.IsCaughtUp || c.lag.isWithin(c.now, 2*c.config.ElectionTimeout))
 	state.IsReady = state.IsMember && state.IsCaughtUp && (c.isEstablished() || c.follower.isLeaderEstablished) && !state.IsLeaderUnreachable &&
-		state.CommittedView.HasSettledVoter(c.incarnation) && state.LatestView.HasSettledVoter(c.incarnation) && !c.isImpaired()
+		state.CommittedView.PermitsReads(c.incarnation) && state.LatestView.PermitsReads(c.incarnation) && !c.isImpaired()
 	return state
 }
 

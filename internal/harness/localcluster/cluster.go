@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -60,6 +61,7 @@ type Cluster struct {
 	password         string
 	tlsConfig        *tls.Config
 	httpClient       *http.Client
+	joinsAllNodes    atomic.Bool
 
 	mutex sync.Mutex
 	nodes []*Node // Invariant: append-only; the first options.NodeCount are the initial voters.
@@ -77,6 +79,9 @@ func New(options Options) (*Cluster, error) {
 	}
 	return cluster, nil
 }
+
+// JoinAllNodes puts the added nodes on the join list too, from each node's next start. The cluster must exist by then.
+func (c *Cluster) JoinAllNodes() { c.joinsAllNodes.Store(true) }
 
 func (c *Cluster) allocateResources() (err error) {
 	if c.subnet, err = reserveSubnet(c.options.Subnet); err != nil {

@@ -91,11 +91,14 @@ func (n *Node) buildArguments() []string {
 	}
 	if options.NodeCount > 1 {
 		var joinAddresses []string
-		for _, node := range n.cluster.Nodes()[:options.NodeCount] {
+		joined := n.cluster.Nodes()
+		if !n.cluster.joinsAllNodes.Load() {
+			joined, arguments = joined[:options.NodeCount], append(arguments, "--bootstrap-expect", strconv.Itoa(options.NodeCount))
+		}
+		for _, node := range joined {
 			joinAddresses = append(joinAddresses, advertise(node.PeerAddress()))
 		}
-		arguments = append(arguments, "--cluster-name", options.ClusterName,
-			"--join", strings.Join(joinAddresses, ","), "--bootstrap-expect", strconv.Itoa(options.NodeCount))
+		arguments = append(arguments, "--cluster-name", options.ClusterName, "--join", strings.Join(joinAddresses, ","))
 	}
 	if options.Secure {
 		arguments = append(arguments, "--cluster-secret-file", n.cluster.SecretPath(), "--admin-password-file", n.cluster.PasswordPath())

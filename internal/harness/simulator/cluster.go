@@ -106,8 +106,8 @@ func (c *cluster) isAtFullStrength() bool {
 			standbyCount++
 		}
 	}
-	eligibleCount := len(slices.DeleteFunc(c.listNodeIDs(), view.IsRemoved))
-	return voterCount+standbyCount == eligibleCount && voterCount == min(view.TargetVoterCount, eligibleCount)
+	eligibleIDs := slices.DeleteFunc(c.listNodeIDs(), view.IsRemoved)
+	return voterCount+standbyCount == len(eligibleIDs) && voterCount == min(view.TargetVoterCount, len(eligibleIDs)-countReplicas(view, eligibleIDs))
 }
 
 // describeMembers returns each process's own explanation of its state.

@@ -150,6 +150,8 @@ func (r *randomRun) requestChange(leader *process, nodeID membership.NodeID) aut
 	view, otherID := leader.state.LatestView, r.drawHost().nodeID
 	canRemove := !view.HasSlot(nodeID) || view.Members.CountSlots() > r.budget.minSlotCount
 	switch {
+	case r.hasRegions && r.drawChance(0.7):
+		return leader.replica.SwitchRegion(drawElement(r.simulation, "", remoteRegion))
 	case len(view.Removed) > 0 && r.drawChance(0.5):
 		return leader.replica.ReadmitMember(drawElement(r.simulation, view.Removed...))
 	case canRemove && r.drawChance(0.3):

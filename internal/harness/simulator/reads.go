@@ -14,8 +14,8 @@ func (p *process) submitRead() bool {
 	}
 	checker := &p.host.cluster.checker
 	p.reads = append(p.reads, pendingRead{committedIndex: checker.lastCommit(), revealedIndex: checker.revealedIndex})
-	if view := p.replica.State().LatestView; !view.Members.HasVoter(p.self.Incarnation()) {
-		checker.reportViolation(ViolationIdentity, "%s accepted a read, but is no voter of %s", p.host, formatView(view))
+	if view := p.replica.State().LatestView; !view.Members.HasVoter(p.self.Incarnation()) && !view.HasSettledReplica(p.self.Incarnation()) {
+		checker.reportViolation(ViolationIdentity, "%s accepted a read, but is no voter or replica of %s", p.host, formatView(view))
 	}
 	p.collectOutputs()
 	return true

@@ -31,6 +31,7 @@ type randomRun struct {
 	// fixedHost, if it is not nil, keeps its address, so that one join address stays valid.
 	fixedHost    *host
 	isRecovering bool
+	hasRegions   bool
 }
 
 // RunSeed runs the simulation that seed determines. It describes each step on trace unless that is nil.
@@ -44,6 +45,14 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 		result = Result{Seed: seed, Statistics: s.statistics, Violation: s.violation}
 	}()
 	run := newRandomRun(s)
+	if run.hasRegions = seed%regionSeedInterval == 0 && run.budget.minSlotCount == 3; run.hasRegions {
+		run.addReplicas(3 + s.random.IntN(2))
+		run.repeatAction(time.Second, func() {
+			if !run.isRecovering {
+				run.changeMembership(run.drawHost())
+			}
+		})
+	}
 	run.runFaultPhase()
 	run.runRecoveryPhase()
 	if s.violation == nil && !run.budget.isExceeded {

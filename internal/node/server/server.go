@@ -44,6 +44,14 @@ func Run(ctx context.Context, config Config) error {
 		if errors.Is(err, node.ErrRedemptionFinished) {
 			continue
 		}
+		if step, isRequested := errors.AsType[*node.OfflineStep](err); isRequested {
+			config.Node.Logger.Warn("reopening the data directory", "cause", err)
+			// An interrupted promotion would need an operator, so a signal takes effect after the step.
+			if err := step.Run(context.WithoutCancel(ctx)); err != nil || ctx.Err() != nil {
+				return err
+			}
+			continue
+		}
 		if !errors.Is(err, node.ErrReopenRequired) {
 			return err
 		}

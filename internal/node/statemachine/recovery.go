@@ -30,7 +30,7 @@ func getLogTerm(log raft.Restored, index raft.Index) raft.Term {
 
 // CheckRecoverable verifies, without changing it, that the database of a stopped node is readable
 // and that the log continues it.
-func CheckRecoverable(ctx context.Context, options Options, restored raft.Restored) (err error) {
+func CheckRecoverable(ctx context.Context, options Options, restored raft.Restored, verifiesPages bool) (err error) {
 	m, err := openDatabase(options)
 	if err != nil {
 		return err
@@ -41,6 +41,8 @@ func CheckRecoverable(ctx context.Context, options Options, restored raft.Restor
 		return fmt.Errorf("the database ends at index %d but the log starts after index %d", m.local.position.Index, restored.Base.Index)
 	case m.local.position.Index == 0 && restored.LastIndex == 0:
 		return errors.New("the data directory holds no data")
+	case !verifiesPages:
+		return nil
 	}
 	version := m.Store.Acquire()
 	defer version.Release()
