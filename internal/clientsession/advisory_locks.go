@@ -4,7 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
+	"quorate/internal/query"
 	"quorate/internal/service"
 )
 
@@ -29,6 +32,9 @@ func (s *Session) HoldsAdvisoryLocks() bool { return len(s.locks.counts) > 0 }
 func (s *Session) acquireAdvisoryLock(ctx context.Context, lock service.AdvisoryLock, endsWithTransaction, waits bool) (bool, error) {
 	counts, isHeld := s.locks.counts[lock]
 	if !isHeld {
+		if waits && s.transaction != nil {
+			defer startKeepAlive(ctx, s.transaction)()
+		}
 		if isGranted, err := s.LockHolder.Acquire(ctx, lock, waits); !isGranted {
 			return false, err
 		}
@@ -43,6 +49,24 @@ func (s *Session) acquireAdvisoryLock(ctx context.Context, lock service.Advisory
 	}
 	s.locks.counts[lock] = counts
 	return true, nil
+}
+
+// startKeepAlive keeps transaction from being rolled back as idle. The caller must not use it until stop has returned.
+func startKeepAlive(ctx context.Context, transaction service.Transaction) (stop func()) {
+	const interval = 10 * time.Second
+	stopped := make(chan struct{})
+	var group sync.WaitGroup
+	group.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(interval):
+				_, _ = transaction.Describe(ctx, &query.Statement{SQL: "SELECT 1"}) // The next statement reports a failure.
+			}
+		}
+	})
+	return func() { close(stopped); group.Wait() }
 }
 
 func (s *Session) releaseAdvisoryLock(lock service.AdvisoryLock) {

@@ -17,3 +17,6 @@ func (e *Executor) IsPrivateTable(name string) bool {
 
 // HasCatalog reports whether the next statement needs no query to load the definitions.
 func (e *Executor) HasCatalog() bool { return e.catalog != nil }
+
+// GetFirstPrivateStorage returns the number of the first table or index that the transaction may have created, or 0.
+func (e *Executor) GetFirstPrivateStorage() catalog.OID { return e.transaction.firstPrivateStorage }

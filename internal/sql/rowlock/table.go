@@ -17,6 +17,8 @@ import (
 const (
 	// DefaultTimeout is how long a request waits for one holder of a lock.
 	DefaultTimeout = 10 * time.Second
+	// UnlimitedTimeout stands for PostgreSQL's default of no lock timeout. An idle holder is rolled back much earlier.
+	UnlimitedTimeout = 24 * time.Hour
 	// LeaseDuration is how long a revocable lock is held before a waiter can take it.
 	LeaseDuration = time.Second
 	// MaxOwnerLockCount limits the locks of one owner.

@@ -50,6 +50,14 @@ func (s *Session) GetTableLocks() []rowlock.Request { return s.locks.tableLocks 
 // created. Such a table needs no locks, and has another name if the transaction is repeated after a schema change.
 func (s *Session) WritesPrivateTable() bool { return s.locks.writesPrivateTable }
 
+// GetFirstPrivateStorage determines the names of the tables that the transaction has created. It is 0 without any.
+func (s *Session) GetFirstPrivateStorage() uint32 {
+	if s.postgres.executor == nil {
+		return 0
+	}
+	return s.postgres.executor.GetFirstPrivateStorage()
+}
+
 func (s *Session) isPrivateTable(name string) bool {
 	isPrivate := s.transaction.traits&TraitChangesSchema != 0 && s.isLoggingChanges() && s.postgres.executor != nil && s.postgres.executor.IsPrivateTable(name)
 	s.locks.writesPrivateTable = s.locks.writesPrivateTable || isPrivate

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"quorate/internal/sql/rowlock"
 )
 
 func newShop(t *testing.T, schema ...string) (run *interleaving, transaction *testTransaction) {
@@ -246,4 +249,32 @@ func TestLongTransactionFollowsCommitsThatDrawFromASequence(t *testing.T) {
 	if count := run.node.ReplayedStatementCount.Load(); count > 40*stepCount {
 		t.Errorf("%d steps have replayed %d statements", stepCount, count)
 	}
+}
+
+func TestMigrationCopiesABusyTableIntoANewOne(t *testing.T) {
+	t.Parallel()
+	// After another schema change, the new table has another name in SQLite, so the copy is repeated.
+	for _, concurrentSQL := range []string{"INSERT INTO event VALUES (3)", "CREATE TABLE other (id serial PRIMARY KEY, kind integer)"} {
+		run, migration := newShop(t, "CREATE TABLE event (kind integer)", "INSERT INTO event VALUES (1), (2)")
+		run.mustRun(migration, "CREATE TABLE added (id serial PRIMARY KEY, kind integer)", "INSERT INTO added (kind) SELECT kind FROM event")
+		run.mustRun(nil, concurrentSQL)
+		migration = &run.node.resumeAfterLeaderChange(*migration)[0]
+		run.mustRun(migration, "INSERT INTO added (kind) VALUES (10)", "COMMIT")
+		run.requireValue(nil, "INSERT INTO added (kind) VALUES (0) RETURNING id", 4)
+		run.requireValue(nil, "SELECT sum(kind) FROM added", 13)
+	}
+}
+
+func TestRequestInAPostgresDatabaseWaitsWithoutALimit(t *testing.T) {
+	t.Parallel()
+	run := &interleaving{node: newTestNode(t)}
+	run.node.StopWriter()
+	run.node.Database.RowLocks = rowlock.NewTable(time.Nanosecond, run.node.Database.SessionMemory)
+	run.node.StartWriter()
+	run.database = run.node.CreateDatabase("shop", "CREATE TABLE job AS SELECT 1 AS id")
+	holder := new(run.node.beginReadCommitted())
+	run.mustRun(holder, "UPDATE job SET id = 2")
+	isWaiting, getResult := run.node.startCall(func() string { return run.runStatement(nil, "DELETE FROM job") })
+	holder.mustCommit()
+	requireEqual(t, isWaiting && getResult() == formatOutcome("", 1, nil), true)
 }

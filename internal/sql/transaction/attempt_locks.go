@@ -27,15 +27,20 @@ func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool
 		run.needsSerializable = true
 		return
 	}
-	// Logged rows are applied without the checks that count violations, and by the names of their tables.
-	isRepeated := isStateful || changesViolations || !isComplete || s.WritesPrivateTable()
+	isRepeated := isStateful || changesViolations || !isComplete // Logged rows are applied without the checks that count violations.
 	switch {
 	case s.StatementTraits()&session.TraitChangesSchema != 0: // The locks of its rows would include those of the catalog.
 		observed.Locks = slices.Clone(s.GetTableLocks())
 	case !s.HasAllLocks() || r.lockCount+len(rows.Keys)+len(rows.Others) > maxLockCount:
 		isRepeated = !t.escalateLocks(observed) || isRepeated
 	case !rows.IsEmpty():
-		t.selectRowLocks(run, isRepeated)
+		t.selectRowLocks(run, isRepeated || s.WritesPrivateTable())
+	}
+	if !isRepeated && s.WritesPrivateTable() { // Its rows matter only if it has read others, which may change.
+		observed.Repetition = writer.RepeatUnderLocks
+		if isRepeated = s.GetReads().Shape&sqlite.ShapeReadsOtherRows == 0; !isRepeated {
+			observed.FirstPrivateStorage = s.GetFirstPrivateStorage()
+		}
 	}
 	switch run.areChangesSpooled = !isRepeated && s.ChangeLog().IsSpooled(); {
 	case isRepeated:

@@ -20,11 +20,18 @@
 //  3. It takes the locks, and the lock table tells whether their keys have changed since the transaction's version.
 //  4. It is logged and its result is delivered.
 //
-// If step 2 or 3 finds a change, the logged rows are applied to the latest version and the statement starts again. The
-// commit applies the same rows, after checking that each is as the transaction found it.
+// If step 2 or 3 finds a change, the private copy advances to the latest version (catch_up.go) and the statement starts
+// again. The commit applies the logged rows, after checking that each is as the transaction found it.
 //
 // An increment of one row by key is logged as a statement and shares the lock of its row with other increments. It takes
 // that lock exclusively before the first later statement that reads a row.
 //
-// A statement whose effect is no list of rows, such as a schema change, makes the rest of the transaction serializable.
+// A statement whose effect is no list of rows, such as a schema change or one that violates a deferred foreign key, is logged
+// as a statement too (writer.RepeatUnderLocks). The private copy may then keep its connection. In the database quorate, a
+// schema change or a write to a virtual table instead makes the rest of the transaction serializable.
+//
+// # Large transactions
+//
+// Beyond 16 MiB the log continues in a temporary file (spool.go), and beyond the size of a request the transaction cannot
+// resume. Its commit is then a job. Too many row locks become locks of their tables.
 package transaction

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"quorate/internal/platform/mutation"
 	"quorate/internal/query"
@@ -13,12 +12,8 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-const (
-	// unlimitedLockTimeout stands for PostgreSQL's default of no lock timeout. An idle holder is rolled back much earlier.
-	unlimitedLockTimeout = 24 * time.Hour
-	// maxSkipCount bounds the attempts of SKIP LOCKED that find their rows locked only afterwards. The next one waits.
-	maxSkipCount = 64
-)
+// maxSkipCount bounds the attempts of SKIP LOCKED that find their rows locked only afterwards. The next one waits.
+const maxSkipCount = 64
 
 var errLocksLost = query.NewError(query.ClassConflict,
 	"could not serialize access: the transaction lost its locks when the leader or the connection to it changed, and others may have taken them")

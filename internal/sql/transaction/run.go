@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/service"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/writer"
 )
@@ -37,7 +38,7 @@ func (t *Transaction) Run(ctx context.Context, statement *query.Statement, resul
 	t.claims.setSessionID(statement)
 	t.claims.owner.Timeout, t.claims.skipsAdvisoryLocks = statement.LockTimeout, false
 	if t.options.Isolation == service.IsolationReadCommitted && statement.LockTimeout <= 0 {
-		t.claims.owner.Timeout = unlimitedLockTimeout
+		t.claims.owner.Timeout = rowlock.UnlimitedTimeout
 	}
 	if t.readCommitted.isActive {
 		defer func() { t.readCommitted.sequenceValues = nil }()

@@ -55,6 +55,9 @@ type Observation struct {
 	Changes  []byte
 	Counters sqlite.Counters
 	Locks    []rowlock.Request
+	// FirstPrivateStorage, unless it is 0, lets RepeatUnderLocks apply Changes while the tables that the transaction has
+	// created have the same names. It is session.Session.GetFirstPrivateStorage.
+	FirstPrivateStorage uint32
 	// IsOmitted marks a statement that a replay skips, because it was rolled back or its savepoint is gone. It is derived
 	// from the later statements, and is not part of an exported log.
 	IsOmitted bool

@@ -101,7 +101,8 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 			continue
 		}
 		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = cmp.Or(observed.Ordinal, index), observed.UnixMilliseconds, observed.Rowids
-		if observed.Repetition == RepeatInsertion || observed.Repetition == RepeatChanges {
+		if observed.Repetition == RepeatInsertion || observed.Repetition == RepeatChanges ||
+			observed.FirstPrivateStorage != 0 && observed.FirstPrivateStorage == connection.GetFirstPrivateStorage() {
 			if err := connection.ApplyChanges(&command.Request.Statements[index], &environment, observed.Changes); err != nil {
 				return err
 			}

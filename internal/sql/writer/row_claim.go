@@ -60,6 +60,9 @@ func (c *RowClaim) Wait(ctx context.Context) error {
 	database, request, owner := c.writer.database, &c.blocked.command.Request, c.blocked.locks.owner
 	owner.Timeout = request.GetLockTimeout()
 	lockTimeout := database.RowLocks.GetTimeout(owner)
+	if owner.Timeout <= 0 && len(request.Statements) > 0 && request.Statements[0].IsPostgres() && !request.Batched {
+		owner.Timeout = rowlock.UnlimitedTimeout
+	}
 	startTime := time.Now()
 	if c.waitCount++; c.waitCount == 1 {
 		c.firstWaitTime, c.longestWait = startTime, 0
