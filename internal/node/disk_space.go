@@ -20,6 +20,10 @@ import (
 // bytesPerStorageFile is a quarter of the size of a page store segment, each of which can be open twice.
 const bytesPerStorageFile = 16 << 20
 
+// Dirty pages count against the headroom at their uncompressed size, and their log is on the disk too. They may
+// therefore take only one part in dirtyHeadroomDivisor of it, or minDirtyLimitBytes.
+const dirtyHeadroomDivisor, minDirtyLimitBytes = 3, 512 << 20
+
 // unknownSurplusBytes exceeds any volume, so that every refusal for lack of space is retryable.
 const unknownSurplusBytes = 1 << 60
 
@@ -68,6 +72,7 @@ func (d *diskMonitor) measureDiskSpace() error {
 	// Reclaiming starts before the first refusal, so that garbage alone causes none.
 	isSpaceLow := disk.HeadroomBytes < disk.ReserveBytes
 	d.machine.Store.SetSpaceLow(isSpaceLow)
+	d.machine.Store.LimitDirtyBytes(max(usage.HeadroomBytes()/dirtyHeadroomDivisor, minDirtyLimitBytes))
 	d.identity.SetSpaceLow(isSpaceLow)
 	d.machine.LimitLog(max(disk.ReserveBytes/8, (d.identity.RetainedBytes()+disk.HeadroomBytes)/2))
 

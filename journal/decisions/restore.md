@@ -25,6 +25,7 @@ each step waiting for the previous one. The target is twice the transfer limit o
 | Steps are compressed only between nodes | On the leader they were encoded and decoded at once |
 | Large changes are encoded on up to eight goroutines, and a dense new page skips the attempt at a patch | The proposer took 12% of the time of all nodes, 4.6% of it in such attempts |
 | An urgent checkpoint keeps 1 MiB in the device's queue instead of waiting for each 256 KiB | Once the cache is full, the writer waited 42% of the time for the checkpoint, and that 34% for the device. Into one node with 900 MiB, nine runs each took 2.0 to 2.5 s against 2.3 to 3.0 |
+| Dirty pages are limited to a third of the free space | A load of 26 GB kept 8 GB dirty in a cache of 20 GB. They count as used space, so nodes with 9 GB free refused it |
 
 The first three together took a backup of 754 MB into three nodes on four cores from 17.0 to 6.3 s. The fourth gave 6.1 s there, which is within the noise:
 those cores are saturated, and a quarter of the time is the first touch of memory. It removes a serial step, and its own gain on a large machine is not measured.

@@ -61,6 +61,7 @@ type cache struct {
 	_                cpu.CacheLinePad
 	touchedCount     atomic.Uint32 // Frames 1 to touchedCount have been allocated at least once.
 	dirtyCount       atomic.Int64
+	maxBacklogCount  atomic.Int64 // The pages of Store.LimitDirtyBytes, or 0.
 	deltaBucketCount atomic.Int64 // Frames that the delta cache has taken. They stay unlinked.
 	reservedCount    int
 	freeFrames       []frameIndex // A stack, so that a recycled buffer is still in the processor's cache.

@@ -78,7 +78,7 @@ func (s *Store) newSweepLimit(source *table, flushedBytes int64) func(sweptBytes
 	return func(sweptBytes int64) bool {
 		return sweptBytes < sweptBytesPerFlushedByte*flushedBytes &&
 			float64(s.counters.relocatedBytes.Load()-initialRelocatedBytes) < maxCopiedBytes &&
-			(urgency >= 1 || !s.cache.isDirtyBeyond(pressureSixteenths))
+			(urgency >= 1 || !s.cache.hasBacklogBeyond(pressureSixteenths))
 	}
 }
 

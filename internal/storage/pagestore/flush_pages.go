@@ -38,7 +38,7 @@ func (s *Store) flushPages(tableEditor *editor, version *Version, pages []dirtyP
 		}
 		flushedBytes += storedBytes
 		flushedCount += len(batch)
-		if workerCount == 1 && !s.cache.isDirtyBeyond(pressureSixteenths) {
+		if workerCount == 1 && !s.cache.hasBacklogBeyond(pressureSixteenths) {
 			dueTime := startTime.Add(s.options.CheckpointSpread / time.Duration(len(pages)) * time.Duration(flushedCount))
 			time.Sleep(min(time.Since(batchStartTime), time.Until(dueTime)))
 		}

@@ -92,7 +92,7 @@ func (w *Writer) Seal() *Change {
 }
 
 func (w *Writer) applyBackpressure() {
-	if w.store.cache.isDirtyBeyond(pressureSixteenths) {
+	if w.store.cache.hasBacklogBeyond(pressureSixteenths) {
 		select {
 		case w.store.pressure <- struct{}{}:
 		default:

@@ -154,7 +154,7 @@ func (s *Store) lockDiskUrgently(ctx context.Context) (unlock func(), err error)
 
 // isUrgent reports whether pacing must be suspended because it would soon stall the writer.
 func (s *Store) isUrgent() bool {
-	return s.urgentWaiterCount.Load() > 0 || s.cache.isDirtyBeyond(unpacedSixteenths)
+	return s.urgentWaiterCount.Load() > 0 || s.cache.hasBacklogBeyond(unpacedSixteenths)
 }
 
 // isFlushLate reports whether dirty pages displace their previous contents, so that any delay turns deltas

@@ -19,8 +19,8 @@ type flushThrottle struct {
 }
 
 func (t *flushThrottle) beginFlush(pages *cache) {
-	t.firstLimit = max(int64(pages.getFrameLimit(unpacedSixteenths)), pages.dirtyCount.Load())
-	t.lastLimit = max(int64(pages.getFrameLimit(throttledSixteenths)), t.firstLimit)
+	t.firstLimit = max(pages.getBacklogLimit(unpacedSixteenths), pages.dirtyCount.Load())
+	t.lastLimit = max(pages.getBacklogLimit(throttledSixteenths), t.firstLimit)
 }
 
 func (t *flushThrottle) reportProgress(writtenCount, totalCount int) {
@@ -38,4 +38,22 @@ func (t *flushThrottle) waitForProgress(pages *cache) {
 	for limit := t.dirtyLimit.Load(); limit != 0 && pages.dirtyCount.Load() > limit && !t.isSuspended.Load(); limit = t.dirtyLimit.Load() {
 		time.Sleep(throttlePollInterval)
 	}
+}
+
+// LimitDirtyBytes makes the store request, hurry and wait for checkpoints as if its cache had at most limitBytes.
+func (s *Store) LimitDirtyBytes(limitBytes int64) {
+	s.cache.maxBacklogCount.Store(limitBytes / PageSize)
+}
+
+// getBacklogLimit is getFrameLimit within Store.LimitDirtyBytes.
+func (c *cache) getBacklogLimit(sixteenths int) int64 {
+	limit := int64(c.getFrameLimit(sixteenths))
+	if maxCount := c.maxBacklogCount.Load(); maxCount > 0 {
+		return min(limit, maxCount*int64(sixteenths)/16)
+	}
+	return limit
+}
+
+func (c *cache) hasBacklogBeyond(sixteenths int) bool {
+	return c.dirtyCount.Load() >= c.getBacklogLimit(sixteenths)
 }

@@ -56,3 +56,27 @@ func TestWriterThatOutrunsDiskIsSlowedGradually(t *testing.T) {
 		}
 	})
 }
+
+func TestDirtyPagesOfALargeCacheStayWithinTheirLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limitPageCount, pagesPerCommit = 1024, 4
+		f := &fixture{t: t, Store: pagestoretest.OpenStore(t, pagestore.Options{
+			FileSystem: memoryfs.New(), CacheBytes: 16 * limitPageCount * pagestore.PageSize, CheckpointBytesPerSecond: 1 << 20,
+		})}
+		f.LimitDirtyBytes(limitPageCount * pagestore.PageSize)
+		ctx, cancel := context.WithCancel(t.Context())
+		var checkpointer errgroup.Group
+		checkpointer.Go(func() error { return f.checkpointOnPressure(ctx) })
+		var maxDirtyBytes int64
+		for number := uint32(0); number < 4*limitPageCount; number += pagesPerCommit {
+			time.Sleep(50 * time.Microsecond)
+			f.commitPages(number, pagesPerCommit)
+			maxDirtyBytes = max(maxDirtyBytes, f.Statistics().DirtyBytes)
+		}
+		cancel()
+		require.NoError(t, checkpointer.Wait())
+		if maxDirtyBytes > limitPageCount*pagestore.PageSize {
+			t.Fatalf("%d bytes were dirty, expected at most %d", maxDirtyBytes, limitPageCount*pagestore.PageSize)
+		}
+	})
+}
