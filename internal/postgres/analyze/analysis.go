@@ -21,6 +21,8 @@ const (
 	expressionBudgetPerByte = 4
 	maxViewDepth            = 100
 	maxColumnCount          = 1664
+	// maxClauseCount bounds the elements of a WITH and the WHEN clauses of a MERGE, since their work is quadratic.
+	maxClauseCount = 1000
 )
 
 // analysis is the state of one text: a statement, or a stored expression or view that it uses.
@@ -121,6 +123,12 @@ func (a *analysis) analyzeStored(stored *catalog.Expression, source *ir.Source) 
 		s.items = []*namespaceItem{{name: source.Relation.Name, source: source}}
 	}
 	return s, analyzeInClause(s, clause{name: "stored expressions", forbidsSubqueries: true}, parseExpression(stored.SQL))
+}
+
+func checkClauseCount(nodes []*ast.Node, name string) {
+	if len(nodes) > maxClauseCount {
+		fail(sqlstate.StatementTooComplex, "statement is too complex: it has more than %d %s", maxClauseCount, name)
+	}
 }
 
 func listStrings(nodes []*ast.Node) []string {

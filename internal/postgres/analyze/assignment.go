@@ -105,6 +105,8 @@ func assignPart(s *scope, container ir.Expr, steps []*ast.Node, value ir.Expr, c
 		fail(sqlstate.FeatureNotSupported, "cannot set an array element or a subfield to DEFAULT")
 	case containerType.Type == types.Name:
 		refuseFeature("an assignment to a subscript of type name")
+	case containerType.Type == types.Hstore && count == len(steps):
+		return assignHstoreValue(s, container, steps, value, columnName)
 	case count == 0 && steps[0].GetAStar() != nil:
 		fail(sqlstate.FeatureNotSupported, `row expansion via "*" is not supported here`)
 	case count == 0 && !overload.IsRecord(containerType.Type):

@@ -96,6 +96,7 @@ func addGroupKeys(s *scope, q *ir.Query, node *ast.Node) (indexes []int) {
 // checkGrouping verifies that a grouped query computes only what is the same for all rows of a group.
 func checkGrouping(s *scope, q *ir.Query) {
 	selection := q.Select
+	isOwn := ir.CollectAggregates(append(q.ListOutputs(), selection.Having))
 	var walker ir.Walker
 	walker = ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
 		switch expression := expression.(type) {
@@ -110,7 +111,7 @@ func checkGrouping(s *scope, q *ir.Query) {
 			}
 		case *ir.Aggregate:
 			// An aggregate of a subquery reads the sources of that subquery.
-			if expression.Window == nil && (slices.Contains(s.sources, expression.OuterSource) || !isInSubquery(q, expression)) {
+			if expression.Window == nil && (slices.Contains(s.sources, expression.OuterSource) || isOwn[expression]) {
 				if expression.IsWithinGroup {
 					for _, argument := range expression.Arguments {
 						walker.WalkExpr(argument)
@@ -130,13 +131,6 @@ func checkGrouping(s *scope, q *ir.Query) {
 	for _, output := range append(q.ListOutputs(), selection.Having) {
 		walker.WalkExpr(output)
 	}
-}
-
-// isInSubquery reports whether aggregate is in a subquery of an output or of HAVING, rather than in q itself.
-func isInSubquery(q *ir.Query, aggregate *ir.Aggregate) bool {
-	return !slices.ContainsFunc(append(q.ListOutputs(), q.Select.Having), func(output ir.Expr) bool {
-		return ir.Contains(output, func(operand ir.Expr) bool { return operand == aggregate })
-	})
 }
 
 // isGroupedByKey reports whether every grouping set has the primary key of source.

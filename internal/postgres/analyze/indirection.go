@@ -42,7 +42,12 @@ func countSubscripts(steps []*ast.Node) (count int) {
 func applyIndirection(s *scope, base ir.Expr, steps []*ast.Node) ir.Expr {
 	for len(steps) > 0 {
 		if count := countSubscripts(steps); count > 0 {
-			base, steps = analyzeSubscript(s, base, steps[:count]), steps[count:]
+			if base.GetType().Type.GetBase() == types.Hstore {
+				base = callHstoreFunction(s, "fetchval", base, analyzeHstoreKey(s, steps[:count]))
+			} else {
+				base = analyzeSubscript(s, base, steps[:count])
+			}
+			steps = steps[count:]
 			continue
 		}
 		if steps[0].GetAStar() != nil {
@@ -132,4 +137,26 @@ func analyzeJSONSubscript(s *scope, document ir.Expr, steps []*ast.Node) *ir.Sub
 		subscript.Upper = append(subscript.Upper, coerceImplicitly(s, key, target, "subscript"))
 	}
 	return subscript
+}
+
+func analyzeHstoreKey(s *scope, steps []*ast.Node) ir.Expr {
+	if len(steps) > 1 || steps[0].GetAIndices().IsSlice {
+		fail(sqlstate.FeatureNotSupported, "hstore allows only one subscript")
+	}
+	return coerceArgument(s, analyzeExpr(s, steps[0].GetAIndices().Uidx), types.Text, "hstore subscript")
+}
+
+// callHstoreFunction calls a function of the extension hstore, whatever the search path.
+func callHstoreFunction(s *scope, name string, arguments ...ir.Expr) ir.Expr {
+	site := callSite{schemaName: s.Scope.FindSchemaByOID(s.Scope.FindExtension("hstore").Schema).Name, name: name, arguments: arguments}
+	match, _ := site.resolveFunction(s)
+	return site.bindArguments(s, match)
+}
+
+func assignHstoreValue(s *scope, container ir.Expr, steps []*ast.Node, value ir.Expr, columnName string) ir.Expr {
+	text, hstore := ir.NewTyped(types.Text), ir.NewTyped(types.Hstore)
+	failure := newHelperCall(builtin.Raise, text, newUntypedLiteral(string(sqlstate.NullValueNotAllowed)), newUntypedLiteral("hstore subscript in assignment must not be null"))
+	key := &ir.Choice{Typed: text, Kind: ir.Coalesce, Operands: []ir.Expr{analyzeHstoreKey(s, steps), failure}}
+	former := &ir.Choice{Typed: hstore, Kind: ir.Coalesce, Operands: []ir.Expr{container, castExplicitly(s, newUntypedLiteral(""), hstore)}}
+	return callHstoreFunction(s, "hs_concat", former, callHstoreFunction(s, "hstore", key, coerceToColumn(s, value, text, columnName)))
 }

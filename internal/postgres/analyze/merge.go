@@ -22,6 +22,7 @@ func analyzeMerge(s *scope, write *ir.Write, node *ast.MergeStmt) {
 		fail(sqlstate.SyntaxError, "WITH RECURSIVE is not supported for MERGE statement")
 	}
 	write.Verb, write.With = ir.Merge, analyzeWith(s, node.WithClause)
+	checkClauseCount(node.MergeWhenClauses, "WHEN clauses")
 	isTerminated := map[ast.MergeMatchKind]bool{}
 	for _, item := range node.MergeWhenClauses {
 		when := item.GetMergeWhenClause()

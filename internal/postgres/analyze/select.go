@@ -206,6 +206,9 @@ func findNamedTarget(q *ir.Query, name, clauseName string) int {
 
 // resolveKey analyzes a key of ORDER BY, GROUP BY or DISTINCT ON, which may be the name or the position of a target.
 func resolveKey(s *scope, q *ir.Query, c clause, node *ast.Node) ir.Expr {
+	if max(len(q.OrderBy), len(q.Select.GroupBy), len(q.Select.DistinctOn)) == maxColumnCount {
+		fail(sqlstate.TooManyColumns, "target lists can have at most %d entries", maxColumnCount)
+	}
 	index := -1
 	if reference := node.GetColumnRef(); len(reference.GetFields()) == 1 {
 		s.location = reference.Location
@@ -222,7 +225,10 @@ func resolveKey(s *scope, q *ir.Query, c clause, node *ast.Node) ir.Expr {
 	}
 	if index < 0 {
 		key := analyzeInClause(s, c, node)
-		outputs := q.ListOutputs()
+		outputs := slices.Concat(q.Select.Targets, q.Select.DistinctOn)
+		for _, earlier := range q.OrderBy {
+			outputs = append(outputs, earlier.Expr)
+		}
 		if index = findEqual(outputs, key); index < 0 {
 			return resolveUnknown(s, key)
 		}

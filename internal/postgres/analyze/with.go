@@ -33,6 +33,7 @@ type commonTableEntry struct {
 }
 
 func analyzeWith(s *scope, node *ast.WithClause) (completed []*ir.CommonTable) {
+	checkClauseCount(node.GetCtes(), "WITH queries")
 	var entries []*commonTableEntry
 	for _, item := range node.GetCtes() {
 		definition := item.GetCommonTableExpr()

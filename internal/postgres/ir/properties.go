@@ -71,6 +71,18 @@ func IsGroupAggregate(expression Expr) bool {
 	return isAggregate && aggregate.Window == nil && aggregate.OuterSource == nil || isGrouping
 }
 
+// CollectAggregates returns the aggregates and window calls of expressions that are in no subquery.
+func CollectAggregates(expressions []Expr) map[*Aggregate]bool {
+	aggregates := map[*Aggregate]bool{}
+	visitAll(expressions, Walker{VisitExpr: func(expression Expr) bool {
+		if aggregate, isAggregate := expression.(*Aggregate); isAggregate {
+			aggregates[aggregate] = true
+		}
+		return true
+	}}.WalkExpr)
+	return aggregates
+}
+
 // HasOuterAggregate reports whether a subquery in expressions has an aggregate that belongs to the query of sources.
 func HasOuterAggregate(expressions []Expr, sources []*Source) (found bool) {
 	visitAll(expressions, Walker{EntersSubqueries: true, VisitExpr: func(expression Expr) bool {

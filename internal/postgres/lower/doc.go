@@ -13,6 +13,7 @@
 //   - A scalar subquery checks that it has at most one row, unless that is certain.
 //   - A step reads a table that an earlier step changed as it was before the statement.
 //   - An UPDATE whose new values read its own table computes all of them first.
+//   - A stable function that may read the written table runs before the first row changes, or is refused.
 //   - A NULL for a key that is the rowid fails, where SQLite would generate a key.
 //
 // SQLite has no hash join, and builds a temporary index only on a plain column in an uncorrelated join. search.go

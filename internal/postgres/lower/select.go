@@ -20,6 +20,8 @@ type selectBuilder struct {
 	hasAggregates bool
 	// having holds the terms of HAVING until a SELECT applies them.
 	having []ir.Expr
+	// aggregates is nil until ownsAggregate needs it.
+	aggregates map[*ir.Aggregate]bool
 }
 
 func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
@@ -129,9 +131,10 @@ func (b *selectBuilder) ownsAggregate(aggregate *ir.Aggregate) bool {
 	if aggregate.OuterSource != nil {
 		return slices.Contains(b.sources, aggregate.OuterSource)
 	}
-	return slices.ContainsFunc(slices.Concat(b.pending, b.having), func(root ir.Expr) bool {
-		return ir.Contains(root, func(operand ir.Expr) bool { return operand == aggregate })
-	})
+	if b.aggregates == nil {
+		b.aggregates = ir.CollectAggregates(append(b.query.ListOutputs(), b.query.Select.Having))
+	}
+	return b.aggregates[aggregate]
 }
 
 // hasInSubquery reports whether a pending expression that matches is an operand of an ANY or ALL subquery. The SQL may
@@ -140,81 +143,6 @@ func (b *selectBuilder) hasInSubquery(matches func(ir.Expr) bool) bool {
 	return slices.ContainsFunc(slices.Concat(b.pending, b.having), func(root ir.Expr) bool {
 		return ir.Contains(root, func(operand ir.Expr) bool { return ir.IsSubquery(operand) && ir.Contains(operand, matches) })
 	})
-}
-
-// projection is the select list of an inner SELECT.
-type projection struct {
-	renderer *renderer
-	// expressions holds the outputs, and duplicates the other references to the columns among them.
-	expressions []ir.Expr
-	duplicates  map[ir.Expr]int
-}
-
-// collectInputs returns the outermost parts of the pending expressions that match.
-func (b *selectBuilder) collectInputs(matches func(ir.Expr) bool) *projection {
-	return collectOperands(b.renderer, b.pending, matches)
-}
-
-func collectOperands(r *renderer, roots []ir.Expr, matches func(ir.Expr) bool) *projection {
-	p := &projection{renderer: r, duplicates: map[ir.Expr]int{}}
-	walker := ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
-		if !matches(expression) {
-			return true
-		}
-		reference, isReference := expression.(*ir.ColumnRef)
-		index := slices.IndexFunc(p.expressions, func(other ir.Expr) bool {
-			otherReference, isOtherReference := other.(*ir.ColumnRef)
-			return other == expression || isReference && isOtherReference && reference.Source == otherReference.Source && reference.Index == otherReference.Index
-		})
-		if index < 0 {
-			p.expressions = append(p.expressions, expression)
-		} else {
-			p.duplicates[expression] = index
-		}
-		return false
-	}}
-	for _, root := range roots {
-		walker.WalkExpr(root)
-	}
-	return p
-}
-
-// substituteColumns makes r read each expression of p from the element of columns with its index.
-func (p *projection) substituteColumns(r *renderer, columns []string) {
-	for index, expression := range p.expressions {
-		r.setSubstitute(expression, columns[index])
-	}
-	for expression, index := range p.duplicates {
-		r.setSubstitute(expression, columns[index])
-	}
-}
-
-// renderKey names an output by its position, so that SQLite computes it once.
-func (p *projection) renderKey(key ir.Expr) string {
-	if index := slices.Index(p.expressions, key); index >= 0 {
-		return addCollation(strconv.Itoa(index+1), key.GetType().Type)
-	}
-	sql := renderExpr(p.renderer, key)
-	if len(ir.GetUsage(key).FreeSources) == 0 { // SQLite would take an integer for a position.
-		sql = "coalesce(" + sql + ", NULL)"
-	}
-	return addCollation(sql, key.GetType().Type)
-}
-
-func (p *projection) renderKeys(keys []ir.Expr) string {
-	list := make([]string, len(keys))
-	for index, key := range keys {
-		list[index] = p.renderKey(key)
-	}
-	return joinList(list)
-}
-
-func (p *projection) renderSortKeys(keys []ir.SortKey) string {
-	list := make([]string, len(keys))
-	for index, key := range keys {
-		list[index] = formatSortKey(p.renderer, p.renderKey(key.Expr), key)
-	}
-	return joinList(list)
 }
 
 // nestClauses makes the clauses so far a subquery that computes the parts of the pending expressions that match.

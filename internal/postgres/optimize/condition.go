@@ -82,9 +82,10 @@ func combineTerms(operator ir.LogicalOperator, terms []ir.Expr) ir.Expr {
 
 // decide returns trueTerm or falseTerm if the value of the guard condition is known, and else condition.
 func (s simplifier) decide(condition ir.Expr) ir.Expr {
-	value, isKnown := query.Value{}, false
+	var value query.Value
+	isKnown := true
 	if constant, isLiteral := condition.(*ir.Const); isLiteral && constant.Literal == nil {
-		value, isKnown = constant.Value, true
+		value = constant.Value
 	} else {
 		value, isKnown = s.oracle(condition)
 	}

@@ -15,9 +15,12 @@ type Comparison struct {
 	IsEquality, IsList bool
 }
 
+// maxTermCount bounds the terms of a condition that the rewrites consider, since their work is quadratic in it.
+const maxTermCount = 256
+
 // ListComparisons returns the terms with which an index could search sources.
 func ListComparisons(sources []*ir.Source, terms []ir.Expr) (comparisons []Comparison) {
-	for _, term := range terms {
+	for _, term := range terms[:min(len(terms), maxTermCount)] {
 		var sides []ir.Expr
 		isEquality, isList := false, false
 		if call, isCall := term.(*ir.Call); isCall && call.Function.Native != "" && call.Function.Native != "<>" {

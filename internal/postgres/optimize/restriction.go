@@ -10,10 +10,13 @@ import (
 // columns, or for a column that equals one.
 func distributeRestrictions(source *ir.Source, terms []ir.Expr, _ *ir.Expr) {
 	q := GetInlinedQuery(source)
-	if q != nil && source.IsLateral {
+	if q == nil || len(terms) > maxTermCount {
+		return
+	}
+	if source.IsLateral {
 		distributeJoinTerms(source, terms)
 	}
-	if q == nil || !hasBlockingPhase(q) {
+	if !hasBlockingPhase(q) {
 		return
 	}
 	for _, term := range terms {

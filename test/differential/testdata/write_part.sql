@@ -36,3 +36,10 @@ SELECT concat_ws(',', VARIADIC marks), format('%s', VARIADIC ARRAY[id]), jsonb_b
 SELECT json_build_object(VARIADIC '{a,1}'::text[]), format('x', VARIADIC NULL::text[]), concat(VARIADIC '{}'::int[]), jsonb_build_array(VARIADIC '{}'::int[]);
 SELECT concat(VARIADIC 1);
 SELECT 5::bit(4), (-2)::bit(3), 1::bit, id::int8::bit(8) FROM things;
+
+CREATE EXTENSION hstore;
+CREATE TABLE labeled (labels hstore);
+INSERT INTO labeled VALUES ('a=>1'), (NULL);
+UPDATE labeled SET labels['b'] = 2, labels['a'] = NULL RETURNING labels::text, labels['b'], labels[3];
+UPDATE labeled SET labels[NULL] = 'x';
+SELECT labels['a']['b'] FROM labeled;
