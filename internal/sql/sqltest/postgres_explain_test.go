@@ -15,7 +15,7 @@ func TestPostgresExplainNamesIndexesAndRunsOnlyWithAnalyze(t *testing.T) {
 	requireEqual(t, d.MustRun("SELECT count(*) FROM orders"), "0")
 	requireEqual(t, d.MustRun("EXPLAIN (FORMAT JSON) INSERT INTO orders VALUES (1)"), "[\n  {\n    \"Plan\": {\n      \"Node Type\": \"INSERT\"\n    }\n  }\n]")
 	for sql, expected := range map[string]sqlstate.Code{
-		"EXPLAIN (FORMAT XML) SELECT 1": sqlstate.FeatureNotSupported, "EXPLAIN CREATE TABLE other AS SELECT 1": sqlstate.FeatureNotSupported,
+		"EXPLAIN (FORMAT CSV) SELECT 1": sqlstate.InvalidParameterValue, "EXPLAIN CREATE TABLE other AS SELECT 1": sqlstate.FeatureNotSupported,
 		"EXPLAIN (unknown) SELECT 1": sqlstate.SyntaxError, "EXPLAIN (ANALYZE 2) SELECT 1": sqlstate.SyntaxError,
 	} {
 		_, err := d.Run(sql)
