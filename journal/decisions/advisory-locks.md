@@ -16,9 +16,20 @@ every 90 s in the main job. Two holders at once would run one migration twice.
 | Rows of a table, written by the SQL function | The grant would be part of its transaction: invisible until `COMMIT` and undone by `ROLLBACK`, while a session lock is neither. Backups would hold locks |
 | **One replicated record, owned by a table in the leader's memory** | A grant costs a commit. Waiters, deadlock detection and releases need no log |
 
-The client's node recognizes the call when it is the whole statement, and computes its arguments with an ordinary query. That
-covers the tools above as far as their statements are known from memory; none of them was run for this entry. A call for each row,
-as the job queues GoodJob and Que make, would have to block inside SQLite, possibly on the writer that must commit the grant.
+## Calls inside statements
+
+A lock belongs to the client's session, and a statement may run on another node, or on the writer that must commit the grant.
+
+| Option | Verdict |
+|---|---|
+| Recognize the call when it is the whole statement | The first design. Kysely, Graphile Worker and pg-boss call it inside queries and functions. Removed |
+| Block inside SQLite | It would occupy a connection or the writer, and need a call back to the client's node |
+| **Fail the statement at the first unanswered call; the session makes the call and repeats the statement with the answers** | It works in any function, and an answer is logged like a parameter. It costs one run for each call, hence the limit of 1,000 |
+
+A later run may need other locks than an earlier one, as when a job has left its queue, so the last run reports which answers it used.
+Releases wait for that run, or a function that locks, writes and unlocks would write without its lock.
+
+The leader searches for cycles through row locks every 100 ms, with the session's ID as the common name of a holder.
 
 ## Design
 
@@ -40,5 +51,3 @@ as the job queues GoodJob and Que make, would have to block inside SQLite, possi
 - The locks of a replaced node stay for the whole lease of 10 s. Revoking them at the membership change would be safe for the
   database, but would shorten the time in which a live process can close its connections.
 - A cycle that a reordering of the queue would resolve is reported as a deadlock. PostgreSQL reorders.
-- A cycle through a row lock is not detected, and ends at the row lock's timeout.
-- The fault harness has no workload with these locks yet.

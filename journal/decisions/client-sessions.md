@@ -18,8 +18,9 @@ stays in the adapter, and the session offers `StartRequest`, `AddToRequest` and 
 `hrana` keeps what only its clients need: the ROLLBACK after a failed COMMIT, and statements behind a failed BEGIN.
 
 The shell is a client of the HTTP API and has no `service.Database`, so it cannot own a session. It shares the table of scoped
-PRAGMAs, and the audit log shares the savepoint stack. The shell's recognition of table rebuilds is untouched.
-`test/sessions` runs one table of scenarios through seven combinations of protocol and database, on a leader and a follower.
+PRAGMAs, and the audit log shares the savepoint stack. In a PostgreSQL database the shell uses that stack to edit its queue. Its recognition of table rebuilds is untouched.
+The audit log stays below the session, because it must also see the requests that have none.
+`test/sessions` runs one table of scenarios through eight combinations of protocol and database, on a leader and a follower.
 
 **One connection type serves both dialects.** A second protocol handler would have repeated the queue, portals and drain. A
 statement is translated or not (`statement.translation`), and the files `pgwire/translated_*.go` go when the translator does.
@@ -111,10 +112,6 @@ leader limits the job on separate machines.
 
 ## Remaining
 
-- An atomic `COPY` is limited by the 96 MiB of a transaction's log. A larger one needs a long write that consumes a stream. Until
-  then `quorate.batched` commits each MiB: 1.5 million rows (150 MB) took 8.6 s through a follower on three shared cores.
 - Pipelined reads in a read-committed block each confirm the leader, where one request would do.
-- The deadlock detectors of row locks and of advisory locks do not know each other. A mixed cycle ends after a minute.
-- After an error inside a savepoint, its row locks last until `ROLLBACK TO`. PostgreSQL releases them at once.
 - `pgwire.connection` is still one large type, although its transaction state is gone.
 - HTTP requests for a PostgreSQL database have no session, so scripts with `SET` or `BEGIN` need the PostgreSQL protocol.

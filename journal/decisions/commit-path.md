@@ -110,5 +110,20 @@ Loading the schema counted as the work of a write, which then became a job, and 
 not count, the session survives, one index of the definitions serves all sessions, and the caches evict. SQLite also rebuilt its
 hash table at each insertion, because the allocator reported 129 buckets for 128: 2,000 tables load in 27 ms, not 156.
 
-Each connection still parses the whole schema after each change, which is the p99 of 304 ms above. SQLite's schema lives in the
-memory of one instance and cannot be shared. Applying only the changed definitions to a loaded schema would remove it.
+Each connection then still parsed the whole schema after each change, and so did the writer, which is the p99 of 304 ms above. SQLite's
+schema lives in the memory of one instance and cannot be shared.
+
+**A session now parses only the tables that differ** between two snapshots of `sqlite_schema`, which all sessions share. It runs SQLite's own
+instructions `DropTable`, `ParseSchema` and `LoadAnalysis`. The later children of the same parents are parsed again too, because the order of
+foreign keys must equal that of a complete load. A test compares the bytecode of both. Views, triggers, virtual tables and changed tables of
+the database `quorate` still cause a complete load. Loading tables on demand was rejected: a parent must know all its children.
+
+| 2,000 tables in a PostgreSQL database | Before | Now |
+|---|---|---|
+| 1,000 transactions per s beside two `CREATE TABLE` a second, leader on two shared cores, one run: rate; p99 in ms | 678; 1,452 | 987; 124 |
+| The same at 3,000 per s on a quiet host, three runs of 8 s: p99 in ms | | 22, 36, 76 |
+| Updates of all tables, against 20; three runs of 5 s | | 77%, 85%, 91% |
+| Transactions on all tables, against 20 | | 83%, 85%, 86% |
+
+The target of 90% is missed. 4,000 texts compete for the processor's caches and are compiled by each connection, and a schema change still
+empties each connection's statements and layouts.

@@ -53,11 +53,27 @@ A model reviewer then ran applications' patterns against both servers, and found
 not wait for writers, `ON CONFLICT DO NOTHING` that skipped a row whose deletion was open, and two false deadlocks of increments.
 These are fixed. **Wrong guess: that a plain insert does not depend on an earlier increment.** Its foreign key shares another row.
 
+The fault harness checks this level in both kinds of database, and advisory locks (`history.CheckReadCommitted`). It catches the mutations
+`SkipRowLocks`, `SkipStatementValidation`, `SkipReadValidation` and `ShareAdvisoryLocks` in 3 s of load each. A dropped row lock loses no update,
+because the commit compares the old row, so the check also needs the intervals in which committed transactions held their locks. Two clusters
+passed 126 rounds with 62 replacements and about 11,000 commits of each workload. libSQL has no read committed.
+
+53 of PostgreSQL's isolation specifications, those without partitions, `VACUUM`, statistics or mostly serializable sessions, ran on both servers
+through a model-written runner outside this repository, with up to 40 permutations each. It compared results and waits.
+
+| Outcome | Specifications |
+|---|---|
+| The same in every permutation | 28 |
+| Their setup uses a feature that is refused | 6 |
+| More waits: a locking clause or a validation against a schema change or table lock | `alter-table-1` to `-3`, `create-trigger` |
+| Fewer waits: a lock mode that only concerns readers, a sequence, a domain, an increment, or `DO UPDATE` whose `WHERE` is false | `deadlock-simple`, `-soft`, `-soft-2`, `sequence-ddl`, `alter-domain-validate`, `eval-plan-qual-resjunk`, `insert-conflict-do-update-3` |
+| `REPEATABLE READ`, which is validated at the commit here | `read-only-anomaly`, `fk-concurrent-pk-upd`, `lock-update-traversal` |
+| A statement that has waited sees a newer row | `lock-committed-update`, `lock-update-delete` |
+| Plans, or the order in which the runner noticed two answers | `merge-join`, `deadlock-hard`, `tuplelock-upgrade-no-deadlock` |
+
+Only the first three differing permutations of each were read. `ALTER SEQUENCE` in a block got 40001 after a concurrent `nextval`.
+
 ## Remaining
 
-[sql.md](../../docs/sql.md#differences-from-postgresql) lists the differences. The order of their importance:
-
-1. [Long transactions are quadratic](../bugs/read-committed-1.md).
-2. [A deferred foreign key that is violated for a moment ends read committed](../bugs/read-committed-2.md).
-3. A violation does not wait for the transaction that is removing its cause. It needs the conflicting row, which SQLite does not report.
-4. The fault harness has no workload at this level.
+[long-transactions.md](long-transactions.md) covers long, large and schema-changing transactions, and [sql.md](../../docs/sql.md#differences-from-postgresql) lists the
+differences. The most useful next steps are a lock for `DO UPDATE` whose `WHERE` is false, and a weaker table lock for `FOR UPDATE`.
