@@ -13,6 +13,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [archive](decisions/archive.md) | Continuous backup | current |
 | [background-work](decisions/background-work.md) | Background work beside the main job | current |
 | [batched-reads](decisions/batched-reads.md) | Batched reads, and checkpoints that read nothing | current |
+| [batched-statements](decisions/batched-statements.md) | Finishing and pacing a batched statement | current |
 | [benchmark-conditions](decisions/benchmark-conditions.md) | Benchmarking under the users' conditions | current |
 | [catch-up](decisions/catch-up.md) | Catching up without slowing clients | superseded |
 | [change-feed](decisions/change-feed.md) | Followers derive the change feed from pages, and copy each other's gaps | current |
@@ -86,8 +87,11 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [peak-load](decisions/peak-load.md) | A peak of three times the rated load | in progress |
 | [postgres-catalog](decisions/postgres-catalog.md) | The catalog, schema changes and the engine of PostgreSQL databases | in progress |
 | [postgres-lowering](decisions/postgres-lowering.md) | Lowering PostgreSQL's queries to SQLite | current |
+| [postgres-partitions](decisions/postgres-partitions.md) | Partitions, inheritance and exclusion constraints | current |
+| [postgres-privileges](decisions/postgres-privileges.md) | Privileges in PostgreSQL databases | current |
 | [postgres-protocol](decisions/postgres-protocol.md) | PostgreSQL protocol: one request for each transaction | current |
 | [postgres-routines](decisions/postgres-routines.md) | Functions and triggers: an interpreter between statements | current |
+| [postgres-session-objects](decisions/postgres-session-objects.md) | Temporary objects and notifications | current |
 | [postgres-statistics](decisions/postgres-statistics.md) | The leader samples statistics only where their absence is unbounded | current |
 | [postgres-types](decisions/postgres-types.md) | PostgreSQL protocol: types for an untyped database | current |
 | [postgres-values](decisions/postgres-values.md) | Types, encodings and built-in functions of PostgreSQL databases | current |
@@ -100,14 +104,17 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [quorum-reads](decisions/quorum-reads.md) | A follower's read in one round trip | current |
 | [read-committed](decisions/read-committed.md) | Read committed | current |
 | [read-path](decisions/read-path.md) | Linearizable reads without leases or an event queue | current |
+| [regions](decisions/regions.md) | A replica is a member whose region has no slot | current |
 | [regression-tests](decisions/regression-tests.md) | Seeing each test of the database, the archive and access fail | review of an earlier release |
 | [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | in progress |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
 | [restore](decisions/restore.md) | A restore streams through the log | in progress |
+| [retention](decisions/retention.md) | Expiring rows | current |
 | [retired-keys](decisions/retired-keys.md) | Never generating a deleted key again | current |
 | [roofline](decisions/roofline.md) | Roofline | current |
 | [round-trip-windows](decisions/round-trip-windows.md) | Windows that follow the round trip | current |
 | [row-locks](decisions/row-locks.md) | Row locks | current |
+| [row-merge](decisions/row-merge.md) | Merging a long write by rows | current |
 | [rowid-reservation](decisions/rowid-reservation.md) | Reserving generated rowids | current |
 | [runtime-review](decisions/runtime-review.md) | Review of the runtime around the consensus core | review of an earlier release |
 | [safety-review](decisions/safety-review.md) | Safety review of 0.4.0 | review of an earlier release |

@@ -22,6 +22,8 @@ type connectionFlags struct {
 	urls                       []string
 	user, passwordFile, caFile string
 	retryTimeout               time.Duration
+	contextsFile, contextName  string
+	urlFlag                    *pflag.Flag
 }
 
 func addConnectionFlags(flags *pflag.FlagSet) *connectionFlags {
@@ -33,12 +35,20 @@ func addConnectionFlags(flags *pflag.FlagSet) *connectionFlags {
 	flags.StringVar(&connection.caFile, "ca-file", "",
 		"PEM `FILE` of the CA that signs the nodes' certificates (default: the system's CAs)")
 	flags.DurationVar(&connection.retryTimeout, "retry-timeout", 10*time.Second, "how long to retry while the cluster is unavailable")
+	flags.StringVar(&connection.contextsFile, "contexts", "", "YAML `FILE` with the connection flags of named clusters")
+	flags.StringVar(&connection.contextName, "context", "", "`NAME` of a cluster in --contexts")
+	connection.urlFlag = flags.Lookup("url")
 	return connection
 }
 
 // getClientOptions uses only the given URLs, because the addresses that nodes advertise are often
 // unreachable from an operator's machine.
 func (f *connectionFlags) getClientOptions() (options client.Options, err error) {
+	if f.contextName != "" {
+		if f, err = f.selectContext(); err != nil {
+			return options, err
+		}
+	}
 	if strings.Contains(strings.Join(f.urls, ""), "@") {
 		return options, errors.New("--url must not contain credentials; use --user with --password-file or QUORATE_PASSWORD")
 	}

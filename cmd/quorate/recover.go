@@ -46,7 +46,7 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 		return err
 	}
 	if f.dataDirectory == "" {
-		statuses, err := f.fetchStatuses(command.Context(), options)
+		statuses, err := fetchStatuses(command.Context(), options, f.isForced)
 		if err != nil {
 			return err
 		}
@@ -70,11 +70,11 @@ func (f *recoverFlags) runRecovery(command *cobra.Command) error {
 	if err := node.VerifyStopped(f.dataDirectory); err != nil {
 		return err
 	}
-	if !command.Flags().Changed("url") {
+	if !command.Flags().Changed("url") && f.connection.contextName == "" {
 		options.URLs = nil
 	}
 	options.URLs = addMemberURLs(options.URLs, local)
-	others, err := f.fetchStatuses(command.Context(), options)
+	others, err := fetchStatuses(command.Context(), options, f.isForced)
 	if err != nil {
 		return err
 	}

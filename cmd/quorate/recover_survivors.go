@@ -102,7 +102,7 @@ func verifyQuorumIsLost(local api.Status, others []survivor) error {
 
 // fetchStatuses asks each URL once. A node that does not answer yields a status with only a Reason.
 // A node that answers without a status is an error, because its cluster may be newer or even healthy.
-func (f *recoverFlags) fetchStatuses(ctx context.Context, options client.Options) ([]survivor, error) {
+func fetchStatuses(ctx context.Context, options client.Options, ignoresRefusals bool) ([]survivor, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	statuses, refusals := make([]survivor, len(options.URLs)), make([]error, len(options.URLs))
@@ -120,7 +120,7 @@ func (f *recoverFlags) fetchStatuses(ctx context.Context, options client.Options
 			if err != nil {
 				statuses[index].Status = api.Status{Reason: fmt.Sprintf("No status from %s: %v", url, addConnectionHint(err))}
 			}
-			if err != nil && !isUnreachable(err) && !f.isForced {
+			if err != nil && !isUnreachable(err) && !ignoresRefusals {
 				refusals[index] = fmt.Errorf("cannot read the status of %s: %w; correct that, stop the node, or pass --force",
 					url, addConnectionHint(err))
 			}

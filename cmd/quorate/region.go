@@ -62,7 +62,7 @@ func (s survivor) isInRegion(region string) bool {
 
 // fetchMemberStatuses asks the nodes at --url, and then the other members that those of region know.
 func (f *recoverFlags) fetchMemberStatuses(ctx context.Context, options client.Options, region string) ([]survivor, error) {
-	statuses, err := f.fetchStatuses(ctx, options)
+	statuses, err := fetchStatuses(ctx, options, f.isForced)
 	givenCount := len(options.URLs)
 	for _, status := range statuses {
 		if status.isInRegion(region) {
@@ -70,7 +70,7 @@ func (f *recoverFlags) fetchMemberStatuses(ctx context.Context, options client.O
 		}
 	}
 	options.URLs = options.URLs[givenCount:]
-	others, otherError := f.fetchStatuses(ctx, options)
+	others, otherError := fetchStatuses(ctx, options, f.isForced)
 	return append(statuses, others...), errors.Join(err, otherError)
 }
 
@@ -160,7 +160,7 @@ func (f *recoverFlags) promoteReplica(ctx context.Context, options client.Option
 	defer cancel()
 	var reason string
 	for timeutil.Sleep(ctx, promotionPollInterval) {
-		statuses, _ := f.fetchStatuses(ctx, options) // The node is closed for a while.
+		statuses, _ := fetchStatuses(ctx, options, f.isForced) // The node is closed for a while.
 		if status := statuses[0]; status.State == api.StateLeader && api.IsRecoveredFrom(status.ClusterID, replica.ClusterID) {
 			return status.ClusterID, nil
 		} else if ctx.Err() == nil {

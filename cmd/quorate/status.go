@@ -19,7 +19,18 @@ import (
 func init() { registerCommand(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
-	return newReportCommand("status", "Show one node's view of the cluster; works without a quorum", (*client.Client).GetStatus, printStatus)
+	command := newReportCommand("status", "Show one node's view of the cluster; works without a quorum", (*client.Client).GetStatus, printStatus)
+	flags, reportOne := command.Flags(), command.RunE
+	showsAll := flags.Bool("all", false, "show one line for each cluster in --contexts, and fail if any has a problem")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*showsAll {
+			return reportOne(command, arguments)
+		}
+		getText := func(name string) string { return flags.Lookup(name).Value.String() }
+		defaults := &connectionFlags{user: getText("user"), passwordFile: getText("password-file"), caFile: getText("ca-file"), contextsFile: getText("contexts")}
+		return reportAllContexts(command, defaults, getText("json") == "true")
+	}
+	return command
 }
 
 func printStatus(output io.Writer, status api.Status) {
