@@ -151,6 +151,9 @@ func (i *Import) beginUpload(ctx context.Context) (*Upload, error) {
 func (i *Import) forEachRow(chunk Chunk, visit func(row []query.Value) bool) (isComplete bool, _ error) {
 	decodeRow, rowNumber := i.NewDecoder(), chunk.FirstRowNumber
 	for line := range bytes.Lines(chunk.Data) {
+		if isBlank(line) {
+			continue
+		}
 		row, err := decodeRow(line)
 		if err == nil && len(row) != len(i.Columns) {
 			err = fmt.Errorf("the row has %d values, expected %d", len(row), len(i.Columns))
@@ -201,6 +204,12 @@ func (r *lineReader) readChunk(sizeBytes int) (Chunk, error) {
 		return Chunk{}, err
 	}
 	chunk := Chunk{Data: data, FirstRowNumber: r.rowNumber}
-	r.rowNumber += int64(bytes.Count(data, []byte{'\n'}))
+	for line := range bytes.Lines(data) {
+		if !isBlank(line) {
+			r.rowNumber++
+		}
+	}
 	return chunk, nil
 }
+
+func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }

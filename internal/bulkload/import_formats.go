@@ -95,7 +95,7 @@ func findAffinity(declaredType string, isStrict bool) query.Kind {
 		return query.KindText
 	case name == "" || containsAny("BLOB"):
 		return query.KindBlob
-	case containsAny("REAL", "FLOA", "DOUB"):
+	case containsAny("REAL", "FLOA", "DOUB"): //nolint:misspell // These are prefixes.
 		return query.KindReal
 	}
 	return query.KindInteger

@@ -31,8 +31,9 @@ const (
 	// uploadBytes is reserved for the chunks in flight and their conversions.
 	uploadBytes = 2 * (maxConvertingCount + maxSendingCount) * ChunkBytes
 	// renewalInterval is a fraction of the time for which a new leader keeps the staged rows.
-	renewalInterval = 5 * time.Second
-	discardTimeout  = 30 * time.Second
+	renewalInterval          = 5 * time.Second
+	discardTimeout           = 30 * time.Second
+	retryTimeout, retryDelay = time.Minute, 250 * time.Millisecond
 )
 
 // Chunk is some whole rows of the input.
@@ -125,19 +126,32 @@ func Begin(ctx context.Context, config Config) (*Upload, error) {
 	return u, nil
 }
 
+// runStep repeats the step for as long as the leader would keep the staged rows, because the router gives up sooner.
 func (u *Upload) runStep(ctx context.Context, action query.LoadAction, payload []byte) ([]byte, error) {
 	statement := u.Statement
 	statement.Parameters, statement.Load = nil, query.Load{Action: action, ID: u.id, Payload: payload}
-	var results query.Collector
-	// The key lets the router repeat the step after an unknown outcome. The leader does not store it.
-	request := &query.Request{Statements: []query.Statement{statement}, IdempotencyKey: cryptorand.Text()}
-	if _, err := u.Database.Execute(ctx, request, &results); err != nil {
-		if query.GetClass(err) == query.ClassOutcomeUnknown { // No step has an effect that a client can see.
+	for deadline := (time.Time{}); ; {
+		var results query.Collector
+		// The key lets the router repeat the step after an unknown outcome. The leader does not store it.
+		request, startTime := &query.Request{Statements: []query.Statement{statement}, IdempotencyKey: cryptorand.Text()}, time.Now()
+		_, err := u.Database.Execute(ctx, request, &results)
+		if err == nil {
+			return GetPayload(&results)
+		}
+		if deadline.IsZero() || time.Since(startTime) > retryTimeout {
+			deadline = time.Now().Add(retryTimeout)
+		}
+		// Without a first step, nothing is lost by reporting an outage at once.
+		class := query.GetClass(err)
+		isTransient := class == query.ClassOutcomeUnknown || class == query.ClassUnavailable || class == query.ClassOverloaded
+		if isTransient && action != query.LoadBegin && action != query.LoadDiscard && time.Now().Before(deadline) && timeutil.Sleep(ctx, retryDelay) {
+			continue
+		}
+		if class == query.ClassOutcomeUnknown { // No step has an effect that a client can see.
 			return nil, query.NewError(query.ClassUnavailable, "not executed: the load was interrupted (%v)", err)
 		}
 		return nil, err
 	}
-	return GetPayload(&results)
 }
 
 // Describe runs statement with query.LoadDescribe outside a transaction, and returns the plan.

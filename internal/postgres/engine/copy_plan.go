@@ -62,7 +62,7 @@ func (e *Executor) listCopyFields(columns []*catalog.Column) (fields []CopyField
 }
 
 func (e *Executor) planCopy(table *catalog.Relation, columns []*catalog.Column, isRowByRow bool) (plan CopyPlan, err error) {
-	if plan.Target, err = staged.DescribeTarget(e.connection.(staged.Connection), table.GetSource()); err != nil {
+	if plan.Target, err = staged.DescribeTarget(e.connection, table.GetSource()); err != nil {
 		return plan, err
 	}
 	fields, takesRecords := e.listCopyFields(columns)

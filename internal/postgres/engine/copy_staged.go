@@ -23,7 +23,7 @@ func (e *Executor) writeCopyPlan(table *catalog.Relation, columns []*catalog.Col
 
 // openLoad attaches the staged records if it can, and makes source read the other rows.
 func (e *Executor) openLoad(source *copySource, columns []*catalog.Column, isRowByRow bool) (attachedCount int64, _ error) {
-	load, err := staged.OpenLoad(e.connection.(staged.Connection), e.statement.Load, source.table.GetSource())
+	load, err := staged.OpenLoad(e.connection, e.statement.Load, source.table.GetSource())
 	if err != nil {
 		return 0, err
 	}

@@ -151,7 +151,7 @@ func TestEditedIndexIsValidAndOrderedAsSQLiteOrdersIt(t *testing.T) {
 	for seed, collation := range []string{"BINARY", "NOCASE", "RTRIM"} {
 		random, direction := rand.New(rand.NewPCG(uint64(seed), 2)), []string{"", "DESC"}[seed%2]
 		tree, store := createTree(t, 20*seed, fmt.Sprintf("CREATE TABLE t (a, PRIMARY KEY (a COLLATE %s %s)) WITHOUT ROWID", collation, direction))
-		index := Index{Tree: tree, Order: Order{NewField(collation, direction != "")}}
+		index := NewIndex(tree, Order{NewField(collation, direction != "")})
 		drawEntry := func() []byte { return AppendRecord(nil, []query.Value{drawValue(random)}) }
 		var entries [][]byte
 		for range 2000 {

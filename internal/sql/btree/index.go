@@ -8,6 +8,12 @@ type Index struct {
 	Order Order
 }
 
+// NewIndex returns an Index that reuses its buffers, and so is not safe for concurrent use.
+func NewIndex(tree Tree, order Order) Index {
+	tree.buffers = new(pageBuffers)
+	return Index{Tree: tree, Order: order}
+}
+
 func (x Index) compareWith(order Order, record []byte) func(cell) (int, error) {
 	return func(candidate cell) (int, error) {
 		stored, err := x.readRecord(candidate)
@@ -17,12 +23,14 @@ func (x Index) compareWith(order Order, record []byte) func(cell) (int, error) {
 
 // Find returns an entry whose first fieldCount fields equal those of record, or nil.
 func (x Index) Find(record []byte, fieldCount int) ([]byte, error) {
+	defer x.buffers.releaseAll()
 	page, err := x.readPage(x.Root, 0)
 	for depth := 0; err == nil; depth++ {
 		index, isEqual, searchError := page.searchCells(x.compareWith(x.Order[:fieldCount], record))
 		if isEqual {
 			found, _ := page.getCell(index) // searchCells has parsed it.
-			return x.readRecord(found)
+			record, err := x.readRecord(found)
+			return slices.Clone(record), err
 		}
 		if searchError != nil || page.kind.isLeaf() {
 			return nil, searchError
@@ -39,6 +47,9 @@ func (x Index) Insert(record []byte) error {
 			return nil
 		}
 		key, err := x.appendLeafCell(nil, indexLeaf, 0, record)
+		if err == nil && target.insertInPlace(index, key) {
+			return x.Store.WritePage(target.number, &target.content)
+		}
 		if err == nil {
 			err = target.decodeCells()
 		}
@@ -58,6 +69,9 @@ func (x Index) Delete(record []byte) error {
 		removed, _ := target.getCell(index) // searchCells has parsed it.
 		if err := x.visitOverflow(removed, func(number uint32, _ []byte) error { return x.Store.FreePage(number) }); err != nil {
 			return err
+		}
+		if target.kind.isLeaf() && target.deleteInPlace(index, len(removed.encoded)) {
+			return x.Store.WritePage(target.number, &target.content)
 		}
 		if err := target.decodeCells(); err != nil {
 			return err
@@ -120,6 +134,7 @@ func (n *node) measurePage() int {
 
 // editTree calls edit for the page that holds record, or else for the leaf in which it belongs.
 func (x Index) editTree(record []byte, edit func(target *node, index int, isEqual bool) error) error {
+	defer x.buffers.releaseAll()
 	page, err := x.readPage(x.Root, 0)
 	if err != nil {
 		return err

@@ -23,13 +23,39 @@ type Tree struct {
 	// Store may be nil for reading. File must return what it has written.
 	Store Store
 	Root  uint32
+
+	// buffers may be nil.
+	buffers *pageBuffers
+}
+
+// pageBuffers holds the pages of one operation.
+type pageBuffers struct {
+	pages     []*storedPage
+	usedCount int
+}
+
+func (b *pageBuffers) acquirePage() *storedPage {
+	if b == nil {
+		return new(storedPage)
+	}
+	if b.usedCount++; b.usedCount > len(b.pages) {
+		b.pages = append(b.pages, new(storedPage))
+	}
+	return b.pages[b.usedCount-1]
+}
+
+func (b *pageBuffers) releaseAll() {
+	if b != nil {
+		b.usedCount = 0
+	}
 }
 
 func (t Tree) getUsableBytes() int { return t.File.Header.CountUsableBytes() }
 
 // readPage takes the number of the page's ancestors as depth, to end a cycle.
 func (t Tree) readPage(number uint32, depth int) (*storedPage, error) {
-	page := &storedPage{number: number, usableBytes: t.getUsableBytes()}
+	page := t.buffers.acquirePage()
+	page.number, page.usableBytes, page.headerOffset = number, t.getUsableBytes(), 0
 	if err := t.File.ReadPage(number, page.content[:]); err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func (c *schemaChange) buildIndexes(sql string) error {
 		}
 	}()
 	for index := 0; index < len(targets) && err == nil; index++ {
-		build := &indexBuild{treeBuild: treeBuild{job: c.job, earlierCount: index, buildCount: len(targets)}}
+		build := &indexBuild{treeBuild: treeBuild{job: c.job, earlierCount: index, buildCount: len(targets)}, mayRestart: c.isFirstAttempt && len(targets) == 1}
 		builds = append(builds, build)
 		err = build.run(targets[index])
 	}

@@ -20,6 +20,9 @@ type indexBuild struct {
 	evaluator *entryEvaluator
 	// logPosition is a copy of set.record.LogPosition, and logEnd the last rowid of the log that a step has seen.
 	logPosition, logEnd int64
+	// The next two fields are the state of the log when adjustUrgency last measured it.
+	measuredPosition, measuredEnd int64
+	mayRestart                    bool
 	// failure is the error that the statement had on some version during the build.
 	failure   *query.Error
 	isAdopted bool

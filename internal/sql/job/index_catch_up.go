@@ -27,6 +27,10 @@ import (
 // logBatchStepCount is about the number of steps that apply changes from one version. The last records the position.
 const logBatchStepCount = 8
 
+// Applying a change takes as long as building entriesPerChange entries. The build therefore starts again, once, after a
+// transaction that has changed that share of the rows.
+const entriesPerChange, minRestartChangeCount = 32, 20_000
+
 // entryEdit is a change of the b-tree.
 type entryEdit struct {
 	entry     []byte
@@ -55,10 +59,13 @@ func (b *indexBuild) countPendingChanges(head *writer.Head) (changeCount int, _ 
 // catchUp applies the log up to b.logEnd. It runs inside the step of head, or in steps of its own if that is nil.
 func (b *indexBuild) catchUp(head *writer.Head) error {
 	defer b.finder.detach()
+	startPosition := b.logPosition
 	for b.failure == nil && b.logPosition < b.logEnd {
 		var version *pagestore.Version
 		if head != nil {
 			version = head.AcquireVersion()
+		} else {
+			b.reportProgress(phaseCatchingUp, int(b.logPosition-startPosition), int(b.logEnd-startPosition))
 		}
 		if err := b.finder.selectVersion(version); err != nil {
 			return err
@@ -70,6 +77,15 @@ func (b *indexBuild) catchUp(head *writer.Head) error {
 	return nil
 }
 
+// adjustUrgency takes the end of the log. It makes the steps of the round larger once the log grows at over half the rate at which it is applied.
+func (b *indexBuild) adjustUrgency(logEnd int64) {
+	const intervalChangeCount = 4096
+	if appliedCount := b.logPosition - b.measuredPosition; b.measuredEnd == 0 || appliedCount >= intervalChangeCount {
+		b.pacer.isUrgent = b.pacer.isUrgent || b.measuredEnd != 0 && 2*(logEnd-b.measuredEnd) > appliedCount
+		b.measuredPosition, b.measuredEnd = b.logPosition, logEnd
+	}
+}
+
 func (b *indexBuild) applyLogBatch(head *writer.Head) error {
 	edits, position, err := b.readLogBatch()
 	if err != nil {
@@ -79,17 +95,20 @@ func (b *indexBuild) applyLogBatch(head *writer.Head) error {
 		return b.applyEdits(head, edits, position)
 	}
 	tree, err := b.finder.schema.findTree(b.finder.file, b.set.id, staged.GetIndexRole(0))
+	stored := btree.NewIndex(tree, b.index.order)
 	for isFirst := true; (isFirst || len(edits) > 0) && err == nil; isFirst = false {
 		chunk, reachedPosition := edits[:min(len(edits), b.pacer.getStepPageCount())], b.logPosition
 		if edits = edits[len(chunk):]; len(edits) == 0 {
 			reachedPosition = position
 		}
 		for _, edit := range chunk { // The writer must not wait for the disk.
-			if _, err := (btree.Index{Tree: tree, Order: b.index.order}).Find(edit.entry, len(b.index.order)); err != nil {
+			if _, err := stored.Find(edit.entry, len(b.index.order)); err != nil {
 				return err
 			}
 		}
-		err = b.runPacedStep(func(head *writer.Head) error { return b.applyEdits(head, chunk, reachedPosition) })
+		if err = b.sleep(0); err == nil { // Clients' writes run while the step commits. A pause as well would let the log win.
+			err = b.runStep(func(head *writer.Head) error { return b.applyEdits(head, chunk, reachedPosition) })
+		}
 	}
 	return err
 }
@@ -100,6 +119,11 @@ func (b *indexBuild) readLogBatch() (edits []entryEdit, position int64, _ error)
 	if err != nil {
 		return nil, 0, err
 	}
+	logEnd, _, err := log.ReadLast()
+	if err != nil {
+		return nil, 0, err
+	}
+	b.adjustUrgency(logEnd)
 	var changes []byte
 	err = log.ScanRows(b.logPosition+1, func(rowid int64, record []byte) bool {
 		changes, position = append(changes, getBlob(record)...), rowid
@@ -107,7 +131,7 @@ func (b *indexBuild) readLogBatch() (edits []entryEdit, position int64, _ error)
 	})
 	if err != nil {
 		return nil, 0, err
-	} else if position == 0 {
+	} else if position == 0 || b.mayRestart && position-b.logPosition > max(minRestartChangeCount, b.progress.MergedCount/entriesPerChange) {
 		return nil, 0, errConflict
 	}
 	var deleted, inserted [][]byte
@@ -149,7 +173,7 @@ func (b *indexBuild) applyEdits(head *writer.Head, edits []entryEdit, position i
 	sets := b.epoch.getStagedSets()
 	var failure error // It leaves the b-tree valid.
 	err := sets.editTree(head, b.set, staged.GetIndexRole(0), func(tree btree.Tree) (err error) {
-		target := btree.Index{Tree: tree, Order: b.index.order}
+		target := btree.NewIndex(tree, b.index.order)
 		for index := 0; index < len(edits) && err == nil && failure == nil; index++ {
 			if edits[index].isDeleted {
 				err = target.Delete(edits[index].entry)

@@ -83,10 +83,10 @@ func (d *indexDefinition) loadFields(connection *session.Session) error {
 	err = connection.ForEachRow(fmt.Sprintf(`SELECT cid, coll, "desc", key AND "unique" FROM pragma_index_list(%s) l, pragma_index_xinfo(l.name)
 		WHERE l.name = %s ORDER BY seqno`, tableName, syntax.QuoteString(d.Name)), func(row []query.Value) error {
 		column := int(row[0].Integer())
-		switch {
-		case column == expressionField:
+		switch column {
+		case expressionField:
 			values, d.isPlain = append(values, parsed.Columns[len(values)].Expression.GetText(d.SQL)), false
-		case column == rowidField:
+		case rowidField:
 			values = append(values, d.table.key[0].name)
 		default:
 			values, d.isPlain = append(values, syntax.QuoteIdentifier(d.table.columns[column].name)), d.isPlain && !d.table.columns[column].isGenerated

@@ -29,8 +29,9 @@ var errNotCaughtUp = errors.New("the built indexes lack too many changes")
 // writer, where a session.Substitute gives those statements their effect from the prepared results.
 type schemaChange struct {
 	*job
-	command *writer.Command
-	builds  []*indexBuild
+	command        *writer.Command
+	isFirstAttempt bool
+	builds         []*indexBuild
 	// The next two maps are keyed by the text of a statement.
 	buildsBySQL     map[string][]*indexBuild
 	statisticsBySQL map[string]string
@@ -71,7 +72,7 @@ func findSchemaChanges(command *writer.Command) (found []query.Statement) {
 func (j *job) runSchemaChange(command *writer.Command) (result writer.Result, err error) {
 	err = errConflict
 	for count := 0; count < maxSchemaChangeAttemptCount && errors.Is(err, errConflict); count++ {
-		change := &schemaChange{job: j, command: command, buildsBySQL: map[string][]*indexBuild{}, statisticsBySQL: map[string]string{}}
+		change := &schemaChange{job: j, command: command, isFirstAttempt: count == 0, buildsBySQL: map[string][]*indexBuild{}, statisticsBySQL: map[string]string{}}
 		result, err = change.run()
 	}
 	if errors.Is(err, errConflict) || errors.Is(err, errUnsupported) || errors.Is(err, writer.ErrNeedsJob) {

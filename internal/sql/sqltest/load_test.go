@@ -250,3 +250,30 @@ func TestCanceledLoadAndLoadOnAFullDiskStoreNothing(t *testing.T) {
 		n.requireIntegrity()
 	}
 }
+
+func TestLoadAfterTheLastRowRunsNoLongWrite(t *testing.T) {
+	const fillSQL = "; INSERT INTO t (id, a, padding) SELECT -value, 1, zeroblob(900) FROM generate_series(1, %d)"
+	for setup, isAppended := range map[string]bool{
+		"CREATE TABLE t (id INTEGER PRIMARY KEY, a CHECK (a < 9), padding)" + fmt.Sprintf(fillSQL, 1):      true,
+		"CREATE TABLE t (id, a, padding)" + fmt.Sprintf(fillSQL, 4000):                                     true,
+		"CREATE TABLE t (key INTEGER PRIMARY KEY AUTOINCREMENT, id, a, padding)" + fmt.Sprintf(fillSQL, 9): true,
+		"CREATE TABLE t (id INTEGER PRIMARY KEY, a CHECK (a < 7), padding)" + fmt.Sprintf(fillSQL, 1):      false,
+		"CREATE TABLE t (id INTEGER PRIMARY KEY, a, padding); INSERT INTO t VALUES (5000, 1, 1)":           false,
+		"CREATE TABLE t (id, a, padding); CREATE INDEX i ON t (a)" + fmt.Sprintf(fillSQL, 9):               false,
+		"CREATE TABLE t (id INTEGER PRIMARY KEY, a REFERENCES t, padding); INSERT INTO t VALUES (0, 0, 0)": false,
+	} {
+		node, serial := newResumingNode(t, time.Hour, setup), newSerialNode(t, setup)
+		columns, rows := []string{"id", "a", "padding"}, newPaddedRows()
+		actual := retryingDatabase{node: node.testNode}.importRows("t", columns, rows)
+		if strings.Contains(setup, "REFERENCES") { // Row 1 refers to row 2.
+			requireEqual(t, actual, "3000 <nil>")
+			continue
+		}
+		requireEqual(t, actual, serial.insertRows("t", columns, rows))
+		if hasRunLong := node.countPhase("executing") > 0; isAppended && hasRunLong {
+			t.Errorf("%s: the load ran as a long write, expected an append", setup)
+		}
+		node.requireIntegrity()
+		requireSameContent(t, node.testNode, serial)
+	}
+}
