@@ -83,6 +83,8 @@ func explainFollower(self *membership.Process, state raft.State) (phase, explana
 	case state.MemberStatus == raft.MemberStatusJoining:
 		return PhaseJoining, fmt.Sprintf("Leader %s will add this process as a learner once any earlier process of node %s is silent. "+
 			"A new node ID also needs fewer than %d other members.", leaderID, self.NodeID, membership.MaxMemberCount)
+	case state.LatestView.HasSettledReplica(self.Incarnation()) && state.IsCaughtUp:
+		return PhaseStandby, fmt.Sprintf("This node is a caught-up replica under leader %s. It votes only after `quorate region switch` or `promote`.", leaderID)
 	case state.IsReady:
 		return PhaseFollower, fmt.Sprintf("This node is a caught-up voter under leader %s.", leaderID)
 	case member != nil && member.Role == membership.RoleVoter:
