@@ -183,7 +183,8 @@ func (e *editor) relocatePage(key pageKey, stored entry) error {
 	return err
 }
 
-// removeUnusedSegments deletes the segments that no table in use refers to. The caller holds diskLock.
+// removeUnusedSegments deletes the segments that no table in use refers to. Without pacing, it stops after
+// unpacedRemovalCount segments and the bytes written since its last call. The caller holds diskLock.
 func (s *Store) removeUnusedSegments(ctx context.Context) error {
 	s.dropUnusedTables()
 	unused := maps.Clone(s.segments.byID)
@@ -192,9 +193,17 @@ func (s *Store) removeUnusedSegments(ctx context.Context) error {
 			delete(unused, id)
 		}
 	}
+	writtenBytes := s.counters.writtenBytes.Load()
+	allowedBytes := unpacedRemovalCount*s.options.SegmentBytes + writtenBytes - s.segments.writtenBytesAtRemoval
+	s.segments.writtenBytesAtRemoval = writtenBytes
 	for _, id := range slices.Sorted(maps.Keys(unused)) {
 		if unused[id] == s.segments.active {
 			continue
+		}
+		if s.isUrgent() && unused[id].size > removalStepBytes {
+			if allowedBytes -= unused[id].size; allowedBytes < 0 {
+				return nil
+			}
 		}
 		if err := s.segments.removeSegment(ctx, unused[id]); err != nil {
 			return err

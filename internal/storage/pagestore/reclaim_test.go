@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/harness/require"
+	"quorate/internal/storage/filesystem/memoryfs"
 	"quorate/internal/storage/pagestore"
 	"quorate/internal/storage/pagestoretest"
 )
@@ -93,5 +94,31 @@ func TestCleaningCopiesOnlyOnceUnderLongReader(t *testing.T) {
 	}
 	if actual := f.Statistics().DiskBytes; actual >= initialBytes*9/10 {
 		t.Errorf("DiskBytes = %d, expected less than 0.9 times the initial %d", actual, initialBytes)
+	}
+}
+
+func TestUrgentCheckpointsFreeMuchSpaceInParts(t *testing.T) {
+	const segmentBytes, pageCount = 3 << 20, 48 << 20 / pagestore.PageSize
+	store := pagestoretest.OpenStore(t, pagestore.Options{FileSystem: memoryfs.New(), CacheBytes: 64 << 20, SegmentBytes: segmentBytes})
+	checkpoint := func(index uint64) (diskBytes int64) {
+		require.NoError(t, store.Writer().Commit(index, nil))
+		version := store.Acquire()
+		defer version.Release()
+		require.NoError(t, store.CheckpointUnpaced(t.Context(), version))
+		return store.Statistics().DiskBytes
+	}
+	page, random := make([]byte, pagestore.PageSize), rand.NewChaCha8([32]byte{})
+	for number := range uint32(pageCount) {
+		_, _ = random.Read(page)
+		require.NoError(t, store.Writer().WritePage(0, number, page))
+	}
+	fullBytes := checkpoint(1)
+	require.NoError(t, store.Writer().Truncate(0, 0))
+	if diskBytes := checkpoint(2); diskBytes < fullBytes/4 || diskBytes >= fullBytes {
+		t.Fatalf("one checkpoint left %d of %d bytes, expected that it freed a part", diskBytes, fullBytes)
+	}
+	checkpoint(3)
+	if diskBytes := checkpoint(4); diskBytes > segmentBytes {
+		t.Fatalf("three checkpoints left %d bytes, expected at most %d", diskBytes, segmentBytes)
 	}
 }

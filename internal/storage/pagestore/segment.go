@@ -25,6 +25,8 @@ const (
 	// removalStepBytes is the most space that one call frees. Freeing a whole segment at once stalls the
 	// log's syncs for several milliseconds (journal/decisions/background-work.md).
 	removalStepBytes = 2 << 20
+	// Freeing 9 GB at once stalled them for 9 s, so even an urgent checkpoint frees only a few segments more than it fills.
+	unpacedRemovalCount = 4
 )
 
 // segmentID names a segment file. IDs start at 1 and are not reused while the store is open.
@@ -55,6 +57,8 @@ type segmentSet struct {
 	active  *segment // The segment being appended to, or nil. Every other segment of a table is synced.
 	buffer  []byte   // Records that follow the end of the active segment's file.
 	limiter *rate.Limiter
+	// writtenBytesAtRemoval is counters.writtenBytes at the last removeUnusedSegments.
+	writtenBytesAtRemoval int64
 	// failure is the first write error. It is permanent, because the kernel may have dropped data
 	// that an earlier write had accepted.
 	failure error
