@@ -13,11 +13,13 @@ type Scope struct {
 	TemporarySchema OID
 	// CreatesTemporary says that search_path starts with TemporarySchemaName, which need not exist yet.
 	CreatesTemporary bool
+	// SeesAllExtensions serves stored text, in which syntax such as IS DISTINCT FROM cannot qualify its operator.
+	SeesAllExtensions bool
 }
 
 // NewScope returns s with the given elements of search_path, in which the caller has replaced $user.
 func (s Scope) NewScope(schemaNames []string) Scope {
-	s.SearchPath, s.CreatesTemporary = nil, len(schemaNames) > 0 && schemaNames[0] == TemporarySchemaName
+	s.SearchPath, s.SeesAllExtensions, s.CreatesTemporary = nil, false, len(schemaNames) > 0 && schemaNames[0] == TemporarySchemaName
 	for _, name := range schemaNames {
 		if schema := s.FindSchema(name); schema != nil && !slices.Contains(s.SearchPath, schema.OID) && !s.isForeignSchema(schema) &&
 			s.Actor.HasPrivilege(schema, PrivilegeUsage) {
@@ -29,7 +31,7 @@ func (s Scope) NewScope(schemaNames []string) Scope {
 
 // GetExpressionScope returns the scope in which expression is compiled.
 func (d *Database) GetExpressionScope(expression *Expression) Scope {
-	return Scope{Database: d, SearchPath: expression.SearchPath}
+	return Scope{Database: d, SearchPath: expression.SearchPath, SeesAllExtensions: expression.SearchPath == nil}
 }
 
 // ListSearchedSchemas returns SearchPath with the implicit schemas.

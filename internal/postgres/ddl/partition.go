@@ -31,7 +31,7 @@ func setPartitioning(c *change, oid catalog.OID, specification *ast.PartitionSpe
 			fail(sqlstate.FeatureNotSupported, "partitioned tables cannot be unlogged")
 		default:
 			checkOrdering(c.Scope.GetType(column.Type), "btree")
-			refuseIf(c.Scope.GetType(column.Type).Base != nil, "a partition key of a domain")
+			refuseIf(c.Scope.GetType(column.Type).Base != nil || c.Scope.GetType(column.Type).Extension != "", "a partition key of a domain or of an extension's type")
 			partitioning.Columns, table.Partitioning = []int{column.Number}, partitioning
 		}
 	})

@@ -113,6 +113,7 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(socket clientSocket) {
+	c := newConnection(s, socket, 0) // Its allocations would make the acceptors wait for the mutex.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isSurplus := len(s.connections)-s.surplusCount >= s.options.MaxConnections || descriptor.ExceedsClientBudget()
@@ -123,7 +124,7 @@ func (s *Server) startConnection(socket clientSocket) {
 	if isSurplus {
 		s.surplusCount++
 	}
-	c := newConnection(s, socket, s.allocateProcessIDLocked())
+	c.processID = s.allocateProcessIDLocked()
 	s.connections[c.processID] = c
 	s.goroutines.Go(func() {
 		c.serveClient()

@@ -50,3 +50,10 @@ ALTER TABLE step ADD UNIQUE (label) DEFERRABLE;
 SELECT * FROM step ORDER BY id;
 CREATE TABLE copied (LIKE step INCLUDING ALL);
 INSERT INTO copied VALUES (1), (1);
+CREATE EXTENSION citext;
+CREATE TABLE login (name citext, alias citext UNIQUE DEFERRABLE, EXCLUDE (name WITH =));
+INSERT INTO login VALUES ('ann', 'a');
+INSERT INTO login VALUES ('ANN', 'b');
+INSERT INTO login VALUES ('bob', 'A');
+-- refused
+CREATE TABLE by_name (name citext) PARTITION BY LIST (name);
