@@ -45,7 +45,8 @@ func (g *Generator) drawWrite(table string, depth int) (sql string, kinds []valu
 		sql, visible = g.drawSearchedWrite(table, alias, assigned, depth)
 	}
 	if !isView && g.random.IntN(4) == 0 {
-		visible = slices.Concat(visible, listTableColumns("old"), listTableColumns("new"))
+		// PostgreSQL 18.6 can crash if a subquery's test reads them.
+		visible, depth = slices.Concat(visible, listTableColumns("old"), listTableColumns("new")), 0
 	}
 	var outputs []string
 	for index, kind := range g.drawKinds() {
