@@ -131,6 +131,8 @@ func convertType(s *scope, expression ir.Expr, target ir.Typed, context builtin.
 		return nil
 	case !target.Type.IsSupported():
 		failWith(target.Type.NewUnsupportedError())
+	case pathway.Method == ir.CastElements && target.Type.Element == types.Bit && source.GetBase().Element.Category == types.CategoryNumeric:
+		refuseFeature("a cast from an array of integers to an array of bit strings")
 	case pathway.Function != nil:
 		requireSupported(pathway.Function)
 	}

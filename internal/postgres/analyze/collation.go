@@ -93,6 +93,11 @@ func (f linguisticFinder) findResult(q *ir.Query, index int) (name string) {
 	return name
 }
 
+// HasLinguisticCollation reports whether the column of q with the given index derives the collation of a language.
+func HasLinguisticCollation(q *ir.Query, index int) bool {
+	return linguisticFinder{map[ir.Expr]bool{}}.findResult(q, index) != ""
+}
+
 // refuseLinguisticUses fails if walk reaches an operation that needs the order or the cases of a language.
 func refuseLinguisticUses(s *scope, walk func(ir.Walker)) {
 	if !s.usesCollations {

@@ -20,6 +20,7 @@ type rowBuilder struct {
 	// items has the explicit name of each, with its subscripts and fields.
 	items           []*ast.ResTarget
 	hasExplicitList bool
+	valueCount      int
 	override        ast.OverridingKind
 	// stored holds the columns that the INSERT writes, and defaults the values of those that have needed one.
 	stored   []*catalog.Column
@@ -37,7 +38,7 @@ func analyzeInsert(s *scope, write *ir.Write, node *ast.InsertStmt) {
 	default:
 		write.Rows = builder.analyzeQuery(selection)
 	}
-	write.Rows.Columns, write.ListedColumns = nil, builder.listed
+	write.Rows.Columns, write.ListedColumns = nil, builder.listed[:builder.valueCount]
 	for _, column := range builder.stored {
 		write.InsertedColumns = append(write.InsertedColumns, column.Number-1)
 		write.Rows.Columns = append(write.Rows.Columns, write.Target.Columns[column.Number-1])
@@ -68,6 +69,7 @@ func newRowBuilder(s *scope, target *ir.Source, columns []*ast.Node, override as
 }
 
 func (b *rowBuilder) checkValueCount(count int) {
+	b.valueCount = count
 	for view := b.scope.view; view != nil && !b.hasExplicitList && len(b.listed) < min(count, len(view.columns)); {
 		column := view.getTableColumn(len(b.listed))
 		if slices.Contains(b.listed, column) {

@@ -14,6 +14,9 @@ func analyzeOnConflict(s *scope, target *ir.Source, node *ast.OnConflictClause) 
 	if s.location = node.Location; node.Infer == nil && updates {
 		fail(sqlstate.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
+	if s.view != nil && s.view.relations[len(s.view.relations)-1].Bound != nil { // It could meet a row of another partition.
+		refuseFeature("ON CONFLICT on a partition, rather than its parent,")
+	}
 	if node.Infer != nil {
 		conflict.Arbiters = inferArbiters(s, target, node.Infer)
 	}

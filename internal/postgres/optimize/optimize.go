@@ -119,16 +119,24 @@ func findRestrictedColumn(term ir.Expr) (column *ir.ColumnRef, index int) {
 	switch node := term.(type) {
 	case *ir.Call:
 		for index := 0; index < 2 && node.Function.Native != ""; index++ {
-			if column := ir.AsColumn(node.Arguments[index]); column != nil && isConstant(node.Arguments[1-index]) {
+			if column := asKey(node.Arguments[index]); column != nil && isConstant(node.Arguments[1-index]) {
 				return column, index
 			}
 		}
 	case *ir.Quantified:
-		if column := ir.AsColumn(node.Comparison.Arguments[0]); column != nil && !node.IsAll && node.Comparison.Function.Native == "=" && isConstant(node.Array) {
+		if column := asKey(node.Comparison.Arguments[0]); column != nil && !node.IsAll && node.Comparison.Function.Native == "=" && isConstant(node.Array) {
 			return column, 0
 		}
 	}
 	return nil, 0
+}
+
+// asKey returns the column that operand is, unless a cast gives its values another order, as from citext to text.
+func asKey(operand ir.Expr) *ir.ColumnRef {
+	if column := ir.AsColumn(operand); column != nil && column.Type.Collation == operand.GetType().Type.Collation {
+		return column
+	}
+	return nil
 }
 
 func isSameColumn(left, right *ir.ColumnRef) bool {

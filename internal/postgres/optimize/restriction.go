@@ -27,9 +27,6 @@ func distributeRestrictions(source *ir.Source, terms []ir.Expr, _ *ir.Expr) {
 		for _, equal := range listEqualColumns(column, terms) {
 			if equal.Source == source {
 				restrictQuery(q, equal.Index, func(key ir.Expr) ir.Expr {
-					if key.GetType().Type.Collation != column.Type.Collation {
-						return nil
-					}
 					return replaceOperand(term, index, &ir.Cast{Typed: getOperandType(term, index), Operand: key, Method: ir.CastRelabel})
 				})
 			}
@@ -42,7 +39,7 @@ func distributeJoinTerms(source *ir.Source, terms []ir.Expr) {
 	usage := source.Query.GetUsage()
 	for _, term := range terms {
 		for _, c := range ListComparisons([]*ir.Source{source}, []ir.Expr{term}) {
-			column := ir.AsColumn(c.Key)
+			column := asKey(c.Key)
 			if !c.IsEquality || column == nil || c.ValueSources == nil || ir.Contains(c.Value, ir.IsSubquery) ||
 				slices.ContainsFunc(c.ValueSources, func(other *ir.Source) bool { return !usage.References(other) }) {
 				continue
@@ -79,8 +76,8 @@ func listEqualColumns(column *ir.ColumnRef, terms []ir.Expr) []*ir.ColumnRef {
 		for _, term := range terms {
 			call, isCall := term.(*ir.Call)
 			for index := 0; isCall && call.Function.Native == "=" && index < 2; index++ {
-				other := ir.AsColumn(call.Arguments[1-index])
-				if other != nil && isSameColumn(ir.AsColumn(call.Arguments[index]), columns[next]) && call.Arguments[0].GetType().Type.Collation == column.Type.Collation &&
+				other := asKey(call.Arguments[1-index])
+				if other != nil && isSameColumn(asKey(call.Arguments[index]), columns[next]) &&
 					!slices.ContainsFunc(columns, func(known *ir.ColumnRef) bool { return isSameColumn(known, other) }) {
 					columns = append(columns, other)
 				}
@@ -90,7 +87,7 @@ func listEqualColumns(column *ir.ColumnRef, terms []ir.Expr) []*ir.ColumnRef {
 	return columns
 }
 
-// restrictQuery adds the result of restrict, unless that is nil, for the column of q with the given index.
+// restrictQuery adds the result of restrict for the column of q with the given index.
 func restrictQuery(q *ir.Query, index int, restrict func(key ir.Expr) ir.Expr) {
 	if operation := q.SetOperation; operation != nil {
 		restrictQuery(operation.Left, index, restrict)
@@ -101,9 +98,9 @@ func restrictQuery(q *ir.Query, index int, restrict func(key ir.Expr) ir.Expr) {
 	if s == nil || q.Limit != nil || q.Offset != nil || q.Locks != nil || s.GroupingSets != nil || s.HasSetFunctions {
 		return
 	}
-	key := ir.AsColumn(s.Targets[index])
+	key := asKey(s.Targets[index])
 	hasKey := func(keys []ir.Expr) bool { return ContainsKey(keys, key) }
-	if key == nil || key.Type.Collation != s.Targets[index].GetType().Type.Collation || s.IsGrouped && !hasKey(s.GroupBy) || s.DistinctOn != nil && !hasKey(s.DistinctOn) ||
+	if key == nil || s.IsGrouped && !hasKey(s.GroupBy) || s.DistinctOn != nil && !hasKey(s.DistinctOn) ||
 		q.GetUsage().IsVolatile || slices.ContainsFunc(q.ListOutputs(), func(output ir.Expr) bool {
 		return ir.Contains(output, func(operand ir.Expr) bool {
 			return ir.IsWindowCall(operand) && !hasKey(operand.(*ir.Aggregate).Window.PartitionBy)
@@ -111,7 +108,5 @@ func restrictQuery(q *ir.Query, index int, restrict func(key ir.Expr) ir.Expr) {
 	}) {
 		return
 	}
-	if term := restrict(key.Source.NewRef(key.Index)); term != nil {
-		addTerm(&s.Where, term)
-	}
+	addTerm(&s.Where, restrict(key.Source.NewRef(key.Index)))
 }

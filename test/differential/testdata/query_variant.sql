@@ -28,3 +28,14 @@ SELECT count(*) FROM jobs WHERE 2 = 2 OR id = 3;
 BEGIN;
 SELECT id FROM jobs WHERE state = 'done' ORDER BY id DESC LIMIT 2 FOR UPDATE SKIP LOCKED;
 COMMIT;
+
+-- A restriction on a text says nothing about the other texts that are equal as citext.
+CREATE EXTENSION citext;
+CREATE TABLE people (id integer, email citext);
+INSERT INTO people VALUES (1, 'a'), (2, 'A'), (3, 'b');
+CREATE INDEX ON people (id) WHERE email::text <> 'A';
+SELECT id FROM people WHERE email = 'a' AND id > 0;
+SELECT id, total FROM people JOIN (SELECT email, count(*) AS total FROM people GROUP BY 1) s USING (email) WHERE people.email::text = 'a';
+SELECT id, total FROM (SELECT *, count(*) OVER (PARTITION BY email) AS total FROM people) s WHERE email::text = 'a';
+SELECT count(*) FROM (SELECT email FROM people WHERE id = 1 EXCEPT SELECT email FROM people WHERE id = 2) s WHERE email::text = 'a';
+SELECT p.id, s.total FROM people p, LATERAL (SELECT email, count(*) OVER (PARTITION BY email) + p.id AS total FROM people) s WHERE s.email::text = p.email::text;
