@@ -71,8 +71,8 @@ func (s RestoreSender) sendPages(source io.Reader, sizeBytes int64, step Restore
 			break
 		}
 		step.Pages = next.buffer[:min(restoreChunkBytes, sizeBytes-step.Offset)]
-		if _, err = io.ReadFull(source, step.Pages); err != nil {
-			err = fmt.Errorf("read the %d bytes of the database at offset %d: %w", sizeBytes, step.Offset, err)
+		if count, readErr := io.ReadFull(source, step.Pages); readErr != nil {
+			err = fmt.Errorf("the input ends after %d of its %d declared bytes: %w", step.Offset+int64(count), sizeBytes, readErr)
 			break
 		}
 		go s.sendChunk(step, next, last)
