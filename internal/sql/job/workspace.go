@@ -21,6 +21,9 @@ const (
 	maxReservedPageCount = 16 * fileformat.MaxTrunkPages
 )
 
+// bufferedPageCount is the number of changed pages that stay in memory while that is not scarce.
+const bufferedPageCount = 32768
+
 // workspace is a private, writable copy of one version, which implements session.Pages. Its new pages have
 // numbers that are reserved in the newest version, so they can be merged without relocation.
 //
@@ -75,6 +78,7 @@ func (j *job) openWorkspace(prepare func(*writer.Head)) (*workspace, error) {
 		job: j, changed: source.NewPrivatePages(), journal: sqlite.NewTemporaryFile(source.TemporaryDirectory),
 		rowids: source.Rowids.NewReservation(), reservation: new(writer.Reservation), onBasePage: func(uint32) {}, onNewPage: func() {},
 	}
+	w.changed.ExtraBufferCount = bufferedPageCount
 	err := j.runStep(func(head *writer.Head) error {
 		if head.PageCount() == 0 {
 			return errUnsupported
