@@ -48,7 +48,7 @@ func (n *Node) CreateCluster(ctx context.Context) error {
 // ChangeMembers implements service.Cluster.
 func (n *Node) ChangeMembers(ctx context.Context, change api.MemberChange) error {
 	return n.runAudited(ctx, audit.EventMembership, func() error { return n.Node.ChangeMembers(ctx, change) },
-		"operation", change.Operation, "node_id", change.NodeID, "new_node_id", change.NewNodeID, "voters", change.VoterCount)
+		"operation", change.Operation, "node_id", change.NodeID, "new_node_id", change.NewNodeID, "voters", change.VoterCount, "region", change.Region)
 }
 
 // TransferLeadership implements service.Cluster.
