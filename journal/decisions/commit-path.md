@@ -125,5 +125,5 @@ the database `quorate` still cause a complete load. Loading tables on demand was
 | Updates of all tables, against 20; three runs of 5 s | | 77%, 85%, 91% |
 | Transactions on all tables, against 20 | | 83%, 85%, 86% |
 
-The target of 90% is missed. 4,000 texts compete for the processor's caches and are compiled by each connection, and a schema change still
+The target of 90% is missed. The likely cause is that 4,000 texts compete for the processor's caches and are compiled by each connection, and a schema change still
 empties each connection's statements and layouts.
