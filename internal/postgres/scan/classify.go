@@ -40,7 +40,7 @@ func Classify(statement string) Summary {
 		s.Verb, s.ChangesSchema = query.VerbAlter, true
 	case "drop":
 		s.Verb, s.ChangesSchema = query.VerbDrop, true
-	case "comment", "grant", "revoke", "truncate", "reindex":
+	case "comment", "grant", "revoke", "truncate", "reindex", "refresh":
 		s.ChangesSchema = true
 	case "lock": // pg_dump locks tables in a read-only transaction.
 	case "analyze", "analyse":

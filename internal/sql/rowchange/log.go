@@ -62,6 +62,13 @@ func (l *Log) Start(maxBytes int) {
 	*l = Log{recorder: l.recorder, maxBytes: maxBytes, encoded: l.encoded[:0]}
 }
 
+// Restart is Start with the same limit and spool.
+func (l *Log) Restart() {
+	spool := l.spool
+	l.Start(l.maxBytes)
+	l.spool = spool
+}
+
 // SetSpool follows Start. The changes beyond its limit then go to spool, and do not make the log incomplete.
 func (l *Log) SetSpool(spool Spool) { l.spool = spool }
 

@@ -26,6 +26,7 @@ type lockCollection struct {
 	// skippingQuery is set while a query with SKIP LOCKED runs.
 	skippingQuery *lockingState
 	policy        WaitPolicy
+	fill          tableFill
 	// tableLocks holds the elements of ChangedRows that LockTable has added.
 	tableLocks []rowlock.Request
 	// isIncomplete says that the keys of a change could not be computed.

@@ -85,25 +85,34 @@ func (s *Session) ApplyChanges(source *query.Statement, environment *Environment
 	}
 	defer s.RecoverPanic(&failure)
 	s.host.setEnvironment(environment)
-	s.lastRunTraits, s.application.change.Table, s.application.isPostgres = 0, "", source.IsPostgres()
+	s.lastRunTraits, s.application.isPostgres = 0, source.IsPostgres()
+	applyAll := func() error {
+		_, err := s.applyAllChanges(source, encoded)
+		return err
+	}
+	if !source.IsPostgres() {
+		return applyAll()
+	}
+	executor, inputs := s.getExecutor(), s.getPostgresInputs() // Indexes and constraints can call its functions.
+	s.SetEnvironment(executor.GetEnvironment())
+	defer s.SetEnvironment(nil)
+	return executor.RunWithEnvironment(source, &inputs, applyAll)
+}
+
+func (s *Session) applyAllChanges(source *query.Statement, encoded []byte) (changeCount int64, _ error) {
+	s.application.change.Table = ""
 	s.Changes.Subscribe(&s.application)
 	s.Moves.StartStatement()
-	applyAll := func() (err error) {
-		for reader := codec.NewReader(encoded); reader.Len() > 0 && err == nil; {
+	err := s.RunWithoutActions(func() (err error) {
+		for reader := codec.NewReader(encoded); reader.Len() > 0 && err == nil; changeCount++ {
 			if s.application.change.Read(&reader); reader.Err() != nil {
 				return query.NewError(query.ClassInvalid, "decode the changed rows of a transaction: %v", reader.Err())
 			}
 			err = s.applyChange(source)
 		}
 		return err
-	}
-	if !source.IsPostgres() {
-		return s.RunWithoutActions(applyAll)
-	}
-	executor, inputs := s.getExecutor(), s.getPostgresInputs() // Indexes and constraints can call its functions.
-	s.SetEnvironment(executor.GetEnvironment())
-	defer s.SetEnvironment(nil)
-	return executor.RunWithEnvironment(source, &inputs, func() error { return s.RunWithoutActions(applyAll) })
+	})
+	return changeCount, err
 }
 
 // ApplyCommittedChanges is ApplyChanges for the changes of another transaction in the database of source.

@@ -265,6 +265,22 @@ func TestMigrationCopiesABusyTableIntoANewOne(t *testing.T) {
 	}
 }
 
+func TestTableFromAQueryKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	for _, sql := range []string{"CREATE TABLE copy AS SELECT * FROM event", "CREATE MATERIALIZED VIEW copy AS SELECT * FROM event", "SELECT * INTO copy FROM event",
+		"CREATE MATERIALIZED VIEW copy AS SELECT * FROM event WITH NO DATA;REFRESH MATERIALIZED VIEW copy"} {
+		for _, firstCount := range []int{0, 2} {
+			run, transaction := newShop(t, "CREATE TABLE event (kind integer)", fmt.Sprintf("INSERT INTO event SELECT generate_series(1, %d)", firstCount))
+			run.mustRun(transaction, strings.Split(sql, ";")...)
+			run.mustRun(nil, "INSERT INTO event VALUES (3)")
+			transaction = &run.node.resumeAfterLeaderChange(*transaction)[0]
+			run.requireValue(transaction, "SELECT (SELECT count(*) FROM event) - count(*) FROM copy", 1)
+			transaction.mustCommit()
+			run.requireValue(nil, "SELECT count(*) FROM copy", firstCount)
+		}
+	}
+}
+
 func TestRequestInAPostgresDatabaseWaitsWithoutALimit(t *testing.T) {
 	t.Parallel()
 	run := &interleaving{node: newTestNode(t)}

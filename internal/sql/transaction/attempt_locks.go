@@ -36,7 +36,10 @@ func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool
 	case !rows.IsEmpty():
 		t.selectRowLocks(run, isRepeated || s.WritesPrivateTable())
 	}
-	if !isRepeated && s.WritesPrivateTable() { // Its rows matter only if it has read others, which may change.
+	if filledRows, fillsTable := s.GetFilledRows(); fillsTable && s.WritesPrivateTable() {
+		changes, isRepeated = filledRows, false
+		observed.Repetition, observed.FirstPrivateStorage = writer.RepeatUnderLocks, s.GetFirstPrivateStorage()
+	} else if !isRepeated && s.WritesPrivateTable() { // Its rows matter only if it has read others, which may change.
 		observed.Repetition = writer.RepeatUnderLocks
 		if isRepeated = s.GetReads().Shape&sqlite.ShapeReadsOtherRows == 0; !isRepeated {
 			observed.FirstPrivateStorage = s.GetFirstPrivateStorage()

@@ -39,7 +39,7 @@ func (t *Transaction) setCopySequence(sequence uint64) {
 // addReplayCost follows the addition of observed to the log. duration is that of its statement.
 func (t *Transaction) addReplayCost(statement *query.Statement, observed *writer.Observation, duration time.Duration) {
 	c := &t.readCommitted.catchUp
-	if c.replayCost += entryCost + len(observed.Changes); observed.Repetition == writer.RepeatUnderLocks && observed.FirstPrivateStorage == 0 {
+	if c.replayCost += entryCost + len(observed.Changes); observed.Repetition == writer.RepeatUnderLocks {
 		c.replayCost += costPerMicrosecond * int(duration.Microseconds())
 	}
 	if !c.isSubscribed && c.replayCost >= minFeedCost && statement.IsPostgres() {

@@ -101,16 +101,24 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 			continue
 		}
 		environment.Ordinal, environment.UnixMilliseconds, environment.Rowids = cmp.Or(observed.Ordinal, index), observed.UnixMilliseconds, observed.Rowids
+		statement := &command.Request.Statements[index]
+		fillsTable := observed.FirstPrivateStorage != 0 && statement.Analysis.ChangesSchema
 		if observed.Repetition == RepeatInsertion || observed.Repetition == RepeatChanges ||
-			observed.FirstPrivateStorage != 0 && observed.FirstPrivateStorage == connection.GetFirstPrivateStorage() {
-			if err := connection.ApplyChanges(&command.Request.Statements[index], &environment, observed.Changes); err != nil {
+			observed.FirstPrivateStorage != 0 && !fillsTable && observed.FirstPrivateStorage == connection.GetFirstPrivateStorage() {
+			if err := connection.ApplyChanges(statement, &environment, observed.Changes); err != nil {
 				return err
 			}
 			connection.SetCounters(observed.Counters)
 			continue
 		}
 		d.StartStatement(nil, observed.RowLimit)
-		outcome, err := connection.Run(&command.Request.Statements[index], &environment, d)
+		var outcome query.Outcome
+		var err error
+		if fillsTable {
+			outcome, err = connection.RunWithFilledRows(statement, &environment, d, observed.Changes, observed.FirstPrivateStorage)
+		} else {
+			outcome, err = connection.Run(statement, &environment, d)
+		}
 		if err == nil {
 			d.HashOutcome(outcome)
 		} else if !errors.Is(err, errRowLimit) {
@@ -119,7 +127,7 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		if outcome.Error != nil && (isRestartRequest(outcome.Error) || outcome.Error == database.ErrPagesOfJob && !observed.HasFailed || connection.WasInterrupted()) {
 			return outcome.Error
 		}
-		hasSeenRowid := observed.LastInsertID != 0 || command.ReportsLastInsertID && command.Request.Statements[index].HasCounters && observed.RowLimit == 0
+		hasSeenRowid := observed.LastInsertID != 0 || command.ReportsLastInsertID && statement.HasCounters && observed.RowLimit == 0
 		hasOtherRowid := hasSeenRowid && outcome.LastInsertID != observed.LastInsertID
 		if d.digest != observed.Digest || hasOtherRowid || !connection.InTransaction() {
 			return query.NewError(query.ClassConflict,
