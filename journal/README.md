@@ -10,6 +10,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [allocation](decisions/allocation.md) | Allocation on the request path | current |
 | [application-survey](decisions/application-survey.md) | Application stacks on a PostgreSQL database | in progress |
 | [archive-ownership](decisions/archive-ownership.md) | Who may write a history | current |
+| [archive-simulation](decisions/archive-simulation.md) | The archiver runs against a simulated cluster with faulty clocks | in progress |
 | [archive](decisions/archive.md) | Continuous backup | current |
 | [background-work](decisions/background-work.md) | Background work beside the main job | current |
 | [batched-reads](decisions/batched-reads.md) | Batched reads, and checkpoints that read nothing | current |
@@ -72,6 +73,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [log-damage](decisions/log-damage.md) | A database replaces damaged log entries | current |
 | [log-queue](decisions/log-queue.md) | The log is a bounded queue that drops lines | current |
 | [log-recovery](decisions/log-recovery.md) | Telling a crash from a loss | current |
+| [long-transactions](decisions/long-transactions.md) | Long, large and schema-changing transactions at read committed | current |
 | [lost-pages](decisions/lost-pages.md) | A page that no member can repair fails only its statements | current |
 | [maintenance-latency](decisions/maintenance-latency.md) | Latency beside maintenance | current |
 | [memory-budget](decisions/memory-budget.md) | One memory budget | current |
@@ -455,8 +457,9 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [query-8](bugs/query-8.md) | Old tables keep the former meaning of `CHAR(n)`, `FLOAT4` and `CURRENT_TIMESTAMP` | open |
 | [query-9](bugs/query-9.md) | A dump of 0.3.0 loaded through psql rounded `FLOAT4` values | closed |
 | [query-parse-memory](bugs/query-parse-memory.md) | a refused query took a node beyond its memory limit | closed |
-| [read-committed-1](bugs/read-committed-1.md) | a transaction with thousands of writes takes quadratic time | open |
-| [read-committed-2](bugs/read-committed-2.md) | a momentary violation of a deferred foreign key makes the transaction serializable | open |
+| [read-committed-1](bugs/read-committed-1.md) | a transaction with thousands of writes takes quadratic time | closed |
+| [read-committed-2](bugs/read-committed-2.md) | a momentary violation of a deferred foreign key makes the transaction serializable | closed |
+| [read-committed-3](bugs/read-committed-3.md) | a function in a write read an outdated version | closed |
 | [reads-1](bugs/reads-1.md) | an FTS5 setting survived `ROLLBACK TO` | closed |
 | [rebuild-1](bugs/rebuild-1.md) | a deleted key is generated again after some rebuilds | partly open |
 | [rebuild-2](bugs/rebuild-2.md) | Kysely's introspection missed `AUTOINCREMENT` after a typing marker | closed |

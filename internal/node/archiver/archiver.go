@@ -39,6 +39,8 @@ type Options struct {
 	BytesPerSecond int64
 	// LiftedFenceIDs names the clusters that no longer count as successors.
 	LiftedFenceIDs []string
+	// ReadClock returns the wall time that the archive records. It defaults to time.Now.
+	ReadClock func() time.Time
 }
 
 // ErrCompacted means that no member has an entry any more.
@@ -109,6 +111,9 @@ type Archiver struct {
 
 // New returns an Archiver that does nothing until Lead is called.
 func New(options Options, source Source, logger *slog.Logger) *Archiver {
+	if options.ReadClock == nil {
+		options.ReadClock = time.Now
+	}
 	return &Archiver{options: options, source: source, logger: logger, unknownSince: time.Now()}
 }
 

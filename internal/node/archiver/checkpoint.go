@@ -25,14 +25,14 @@ func (s *session) isCheckpointDue(latest *archive.Checkpoint) bool {
 	if report := s.damage.Load(); latest == nil || report != nil && report.checkpointNumber >= head.LastCheckpoint {
 		return true
 	}
-	isOld := time.Since(latest.EndTime).Abs() >= min(s.options.CheckpointInterval, s.options.Retention)
+	isOld := s.options.ReadClock().Sub(latest.EndTime).Abs() >= min(s.options.CheckpointInterval, s.options.Retention)
 	hasLongLog := int64(head.RecentLogBytes) >= max(minCheckpointLogBytes, latest.SizeBytes()/logCostFactor)
 	return head.LastIndex > latest.EndIndex && (isOld || hasLongLog) || s.isRewriteDue(latest)
 }
 
 // isRewriteDue reports whether an idle database has kept the former content of its pages for a retention period.
 func (s *session) isRewriteDue(latest *archive.Checkpoint) bool {
-	return time.Since(latest.EndTime) >= s.options.Retention && latest.HasDeltas()
+	return s.options.ReadClock().Sub(latest.EndTime) >= s.options.Retention && latest.HasDeltas()
 }
 
 func (s *session) planCheckpoint(ctx context.Context, number, minimumIndex uint64) (*archive.Checkpoint, error) {
@@ -41,7 +41,7 @@ func (s *session) planCheckpoint(ctx context.Context, number, minimumIndex uint6
 		return nil, err
 	}
 	defer export.Close()
-	return archive.NewCheckpoint(number, export.Description(), time.Now()), nil
+	return archive.NewCheckpoint(number, export.Description(), s.options.ReadClock()), nil
 }
 
 // findUnfinishedCheckpoint returns the checkpoint with number that this or an earlier session began, or nil.
@@ -98,7 +98,7 @@ func (s *session) copyChunks(ctx context.Context, checkpoint, previous *archive.
 	if err := s.waitForLog(ctx, export.Description().Index); err != nil {
 		return err
 	}
-	for exportTime := time.Now(); time.Since(exportTime) < exportLifetime; {
+	for exportTime, deadline := s.options.ReadClock(), time.Now().Add(exportLifetime); time.Now().Before(deadline); {
 		startTime := time.Now()
 		byteCount, err := s.history.CopyChunk(ctx, checkpoint, previous, export, exportTime)
 		if err != nil || checkpoint.IsFinished() {

@@ -250,7 +250,7 @@ func readLastEntry(ctx context.Context, history *archive.History) (archive.Entry
 }
 
 func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predecessor string) (err error) {
-	endTime := time.Now() // It precedes the choice of StartIndex, which therefore covers every write acknowledged before it.
+	endTime := s.options.ReadClock() // It precedes the choice of StartIndex, which therefore covers every write acknowledged before it.
 	s.initial, err = s.planInitialCheckpoint(ctx, id)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"quorate/internal/platform/timeutil"
 	"quorate/internal/storage/archive"
@@ -80,7 +79,7 @@ func (s *session) findConflict(ctx context.Context, histories []*archive.History
 		case other.HasAdvancedSince(s.listedHistories):
 			return fmt.Errorf("another cluster writes history %s to this archive, and this cluster writes %s; give each its own --archive-url",
 				other.ID, s.history.ID)
-		case other.Head.LastCheckpoint == 0 || time.Since(other.Head.EndTime) >= s.options.Retention:
+		case other.Head.LastCheckpoint == 0 || s.options.ReadClock().Sub(other.Head.EndTime) >= s.options.Retention:
 		case s.isAheadOfRecovery(ctx, other):
 			conflict = fmt.Errorf("history %s may hold writes that this cluster lacks, because it is newer than the survivor of "+
 				"`quorate recover`; restore what you need from it, then move its directory out of the archive", other.ID)

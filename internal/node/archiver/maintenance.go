@@ -52,7 +52,7 @@ func (m *maintenance) runRound(ctx context.Context) error {
 	if err := m.writeCheckpointIfDue(ctx); err != nil {
 		return fmt.Errorf("write a checkpoint: %w", err)
 	}
-	if err := m.deleteExpired(ctx, time.Now()); err != nil {
+	if err := m.deleteExpired(ctx, m.options.ReadClock()); err != nil {
 		return fmt.Errorf("delete expired objects: %w", err)
 	}
 	m.maintenanceError.Store(nil)

@@ -66,7 +66,7 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() error {
 		for {
 			startTime := time.Now()
-			if err := s.shipLog(ctx, startTime); err != nil {
+			if err := s.shipLog(ctx, s.options.ReadClock()); err != nil {
 				return err
 			}
 			if !timeutil.Sleep(ctx, s.options.LogInterval-time.Since(startTime)) {

@@ -59,6 +59,13 @@ func (c Coverage) isBridged(target Target) bool {
 	return c.predecessor != nil && (target.isLatest() || c.predecessor.endsBefore(target))
 }
 
+// skipsHistory reports whether other was written between the predecessor of c and a time that only the bridge covers. After a
+// rollback, other holds writes that the bridge lacks, and nothing says when they were lost.
+func (c Coverage) skipsHistory(other *History, target Target) bool {
+	return !target.Time.IsZero() && c.isBridged(target) && !target.Time.After(c.Head.StartTime) && other != c.History &&
+		other.Head.EndTime.After(c.predecessor.Head.EndTime) && target.Time.After(other.Head.StartTime)
+}
+
 func (c Coverage) endsBefore(target Target) bool {
 	return target.Index > c.LastIndex || target.Time.Truncate(time.Millisecond).After(c.Head.EndTime)
 }

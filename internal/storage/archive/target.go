@@ -174,7 +174,7 @@ func SelectHistory(coverages []Coverage, target Target) (Coverage, error) {
 		// A cluster that stopped just before the target may be the one that the operator means.
 		if !slices.ContainsFunc(coverages, func(other Coverage) bool {
 			return other.IsConcurrentWith(candidates[0].History) && (target.Time.IsZero() || target.Time.After(other.Head.StartTime)) ||
-				other.hasReplacedBefore(candidates[0], target)
+				other.hasReplacedBefore(candidates[0], target) || candidates[0].skipsHistory(other.History, target)
 		}) {
 			return candidates[0], nil
 		}
