@@ -55,9 +55,9 @@ func getRegion(member api.MemberStatus) string {
 	return membership.Addresses{Zone: member.Zone}.GetRegion()
 }
 
-// isInRegion reports whether the node's own view places it in region.
+// isInRegion reports whether the node's own view places it in region. A reboot changes the incarnation, so the node ID decides.
 func (s survivor) isInRegion(region string) bool {
-	return slices.ContainsFunc(s.Members, func(member api.MemberStatus) bool { return s.isIncarnationOf(member) && getRegion(member) == region })
+	return slices.ContainsFunc(s.Members, func(member api.MemberStatus) bool { return s.NodeID == member.NodeID && getRegion(member) == region })
 }
 
 // fetchMemberStatuses asks the nodes at --url, and then the other members that those of region know.
@@ -80,12 +80,12 @@ func selectReplica(statuses []survivor, region string, isForced bool) (newest su
 	for _, status := range statuses {
 		if status.Leader != "" {
 			return newest, fmt.Errorf("%s reports that %s leads cluster %s; use `quorate region switch`, which loses nothing", status.NodeID, status.Leader, status.ClusterID)
-		} else if status.isInRegion(region) && status.State == api.StateNoQuorum {
+		} else if status.isInRegion(region) && status.State != api.StateFenced {
 			replicas = append(replicas, status)
 		}
 	}
 	if len(replicas) == 0 {
-		return newest, fmt.Errorf("no node at --url is a replica with data in region %q", region)
+		return newest, fmt.Errorf("no node at --url is a replica with data in region %q. %s", region, statuses[0].Reason)
 	}
 	// The order makes two operators who see the same replicas promote the same one.
 	newest = slices.MaxFunc(replicas, func(a, b survivor) int {
@@ -135,6 +135,9 @@ func (f *recoverFlags) promoteRegion(command *cobra.Command, region string) erro
 	if !newest.LastLogTime.IsZero() {
 		position += ", written at " + archive.FormatTime(newest.LastLogTime)
 	}
+	if !slices.ContainsFunc(newest.Members, newest.isIncarnationOf) {
+		fmt.Fprintf(command.ErrOrStderr(), "%s has rebooted since it last reached the leader, so its disk could be an old image. Check the time.\n", newest.NodeID)
+	}
 	if err := confirmAction(command, fmt.Sprintf("%s will replace cluster %s. Any write after %s will be lost.", newest.NodeID, newest.ClusterID, position)); err != nil {
 		return err
 	}
@@ -154,7 +157,7 @@ func (f *recoverFlags) promoteReplica(ctx context.Context, options client.Option
 	defer connection.Close()
 	err = connection.ChangeMembers(ctx, api.MemberChange{Operation: api.OperationPromote, NodeID: replica.NodeID, Incarnation: replica.Incarnation})
 	if failure, _ := errors.AsType[*client.Error](err); err != nil && (failure == nil || failure.Class != client.ClassOutcomeUnknown) {
-		return "", err
+		return "", fmt.Errorf("%w; if another promotion is in progress, repeat the command to see its result", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, promotionTimeout)
 	defer cancel()

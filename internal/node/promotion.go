@@ -42,7 +42,7 @@ func (t *regionTakeover) promoteReplica(incarnation string) error {
 	switch {
 	case incarnation != t.self.Incarnation().String():
 		refusal = fmt.Sprintf("its incarnation is not %.100q", incarnation)
-	case !state.LatestView.HasSettledReplica(t.self.Incarnation()) || t.replicator.GetFence() != nil:
+	case !t.isReplica() || t.replicator.GetFence() != nil:
 		refusal = "it is no replica"
 	case state.Leader != nil:
 		refusal = "it is in contact with the leader; use a switchover, which loses nothing"

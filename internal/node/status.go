@@ -69,6 +69,7 @@ func (n *Node) GetStatus() api.Status {
 	if local.Leader == nil {
 		if n.fillLastKnownIndexes(status.Members); n.takeover.isReplica() {
 			status.LastLogTime, _ = n.logAges.readLastTime(local.BaseIndex, local.DurableIndex)
+			status.Reason += " This node is a replica: if the region of the voters is lost, see `quorate region promote`."
 		}
 	} else if !local.IsLeader {
 		n.mergeLeaderReport(&status)

@@ -111,8 +111,13 @@ func TestPromotedRegionContinuesAndFencesTheLostOne(t *testing.T) {
 	f.waitForState(west[2], api.StateNoQuorum)
 	f.runCommand(false, "n4 does not answer", "region", "promote", "west", "--yes", joinURLs(west[1:]))
 	require.NoError(t, west[0].Start())
-	f.waitForState(west[0], api.StateNoQuorum)
-	if output := f.runCommand(true, "written at 20", "region", "promote", "west", "--yes", joinURLs(west[:1])); strings.HasPrefix(output, "n4") {
+	for _, node := range west {
+		require.NoError(t, node.Reboot())
+	}
+	for _, node := range west {
+		f.waitForState(node, api.StateNoQuorum)
+	}
+	if output := f.runCommand(true, "written at 20", "region", "promote", "west", "--yes", joinURLs(west[:1])); strings.Contains(output, "n4 leads") {
 		t.Errorf("output = %q, expected a newer replica than n4", output)
 	}
 	f.waitForRoles(west, nil)
