@@ -72,8 +72,8 @@ lock, and its repeated runs reuse the result. The longest stall is 16 ms. A firs
 
 ## Remaining work, in order
 
-1. `CREATE TYPE ... AS` and columns of composite types, the most frequent refusal in PostgreSQL's regression files. Then `NOT ENFORCED`, `ALTER DATABASE` and
-   `ALTER ROLE` with `SET`, `CREATE COLLATION`, deferring an immediate foreign key, a domain over a domain, and row-level security.
+1. Columns of composite types. Then `NOT ENFORCED`, `ALTER DATABASE` and
+   `ALTER ROLE` with `SET`, `CREATE COLLATION`, deferring an immediate foreign key, a domain over a domain, and policies of row-level security.
 2. A schema change takes time in proportion to the number of objects: it scans `sqlite_schema` and copies the catalog's maps.
 3. A rewrite of a large table is a long write. `COPY` refuses `WHERE`, `DEFAULT` and `ON_ERROR`.
 4. Two transactions that define objects in one database conflict if their results show OIDs.

@@ -13,4 +13,4 @@ The price of one table is that `DROP` and `DETACH` of a partition cost time for 
 A partition first took its defaults from its parent. `pg_dump` attaches partitions that have a serial default before it sets that of the parent, so each
 keeps its own.
 
-pg-boss still needs foreign keys that only a partition has. Graphile Worker needs `ENABLE ROW LEVEL SECURITY` without policies, and `CREATE TYPE ... AS`.
+pg-boss still needs foreign keys that only a partition has.

@@ -16,5 +16,5 @@ The package `privilege` checks the typed tree at compilation, and a plan's key i
 so a change of them outdates the plans on every node like any schema change. Unknown roles are created on demand, because a dump of one database names
 roles without creating them.
 
-`test/differential/testdata/roles/privileges.sql` compares the behavior with PostgreSQL. Row-level security is open: its policies would be filters and
+`test/differential/testdata/roles/privileges.sql` compares the behavior with PostgreSQL. Policies of row-level security are open: they would be filters and
 checks on a source, as those of a view are.

@@ -167,7 +167,8 @@ func (s *guardedStream) checkTable(ctx context.Context, table *change.Table) (is
 		return known.isReadable, nil
 	}
 	request := query.Request{Statements: []query.Statement{{
-		SQL:        "SELECT has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(c.relnamespace, 'USAGE') FROM pg_catalog.pg_class AS c WHERE c.oid = $1",
+		SQL: `SELECT has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(c.relnamespace, 'USAGE')
+			AND (NOT c.relrowsecurity OR pg_has_role(c.relowner, 'USAGE')) FROM pg_catalog.pg_class AS c WHERE c.oid = $1`,
 		Parameters: []query.Value{query.NewText(strconv.FormatUint(uint64(table.OID), 10))},
 		Analysis:   query.Analysis{IsKnown: true, Verb: query.VerbSelect}, Settings: query.NewSettings(table.Database, s.client.User, nil),
 	}}}

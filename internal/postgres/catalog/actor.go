@@ -129,7 +129,9 @@ func (a *Actor) HasColumnPrivilege(relation *Relation, privileges Privileges, nu
 }
 
 // KindNames holds the words with which messages name relations.
-var KindNames = map[RelationKind]string{KindTable: "table", KindView: "view", KindIndex: "index", KindSequence: "sequence", KindMaterializedView: "materialized view"}
+var KindNames = map[RelationKind]string{
+	KindTable: "table", KindView: "view", KindIndex: "index", KindSequence: "sequence", KindMaterializedView: "materialized view", KindComposite: "composite type",
+}
 
 // DescribeSecurable returns the kind and the name of object.
 func DescribeSecurable(object Securable) string {
@@ -159,6 +161,14 @@ func (a *Actor) CheckPrivilege(object Securable, privileges Privileges) error {
 	if !a.HasPrivilege(object, privileges) {
 		return NewDenial(object)
 	}
+	return a.checkRowSecurity(object)
+}
+
+// checkRowSecurity refuses what PostgreSQL would run without showing or accepting any row.
+func (a *Actor) checkRowSecurity(object Securable) error {
+	if table, isRelation := object.(*Relation); isRelation && table.HasRowSecurity && !a.Owns(table) {
+		return query.NewSQLError(sqlstate.FeatureNotSupported, `row-level security is not supported: only the owner of table "%s" can use it`, table.Name)
+	}
 	return nil
 }
 
@@ -167,7 +177,7 @@ func (a *Actor) CheckColumnPrivilege(relation *Relation, privileges Privileges, 
 	if !a.HasColumnPrivilege(relation, privileges, numbers...) {
 		return NewDenial(relation)
 	}
-	return nil
+	return a.checkRowSecurity(relation)
 }
 
 // CheckSchemaUsage fails unless the actor of s may name object.

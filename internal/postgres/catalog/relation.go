@@ -15,6 +15,8 @@ const (
 	KindView     RelationKind = "v"
 	KindIndex    RelationKind = "i"
 	KindSequence RelationKind = "S"
+	// KindComposite is the result of CREATE TYPE ... AS. It has only columns and a row type.
+	KindComposite RelationKind = "c"
 	// No Relation.Kind has these values.
 	KindMaterializedView RelationKind = "m"
 	KindPartitionedTable RelationKind = "p"
@@ -42,6 +44,8 @@ type Relation struct {
 
 	// HasFullIdentity is REPLICA IDENTITY FULL.
 	HasFullIdentity bool `json:"has_full_identity,omitempty"`
+	// HasRowSecurity restricts the table to its owner, because no policy can exist.
+	HasRowSecurity bool `json:"has_row_security,omitempty"`
 	// IsUnlogged has no effect.
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
 	// CommitAction is empty, or for a temporary table with ON COMMIT a value of the setting settings.TemporarySchema.

@@ -36,6 +36,9 @@ func getPass(action *ast.AlterTableCmd) int {
 }
 
 func alterTable(c *change, statement *ast.AlterTableStmt) string {
+	if statement.Objtype == ast.ObjectType_OBJECT_TYPE {
+		return alterAttributes(c, statement)
+	}
 	c.work.onlyValidates = OnlyValidates(statement)
 	if relation := findAlteredRelation(c, statement.Relation, statement.Objtype, statement.MissingOk); relation != nil {
 		c.work.skipsPartitions = !statement.Relation.Inh
@@ -125,8 +128,11 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		switchTriggers(c, table.OID, action.Name, false)
 	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
 		switchTriggers(c, table.OID, action.Name, true)
-	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster,
-		ast.AlterTableType_AT_DisableRowSecurity, ast.AlterTableType_AT_NoForceRowSecurity:
+	case ast.AlterTableType_AT_EnableRowSecurity, ast.AlterTableType_AT_DisableRowSecurity:
+		c.editRelation(table.OID, func(table *catalog.Relation) {
+			table.HasRowSecurity = action.Subtype == ast.AlterTableType_AT_EnableRowSecurity
+		})
+	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster, ast.AlterTableType_AT_NoForceRowSecurity:
 	default:
 		refuse("ALTER TABLE with the action " + name)
 	}

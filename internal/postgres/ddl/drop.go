@@ -99,7 +99,7 @@ func (r *removal) addUses(user *catalog.Relation, dropped part, matches func(cat
 	isUsedBy := func(stored *catalog.Expression) bool {
 		return stored != nil && slices.ContainsFunc(stored.References, matches)
 	}
-	if user.Kind != catalog.KindTable {
+	if user.Kind != catalog.KindTable && user.Kind != catalog.KindComposite {
 		if !slices.ContainsFunc(user.ListReferences(), matches) {
 			return
 		}
@@ -251,7 +251,9 @@ func findDroppedObject(c *change, statement *ast.DropStmt, node *ast.Node) catal
 	case isRelation:
 		return findDroppedRelation(c, newRangeVar(listStrings(node.GetList().GetItems())), kind, statement.MissingOk)
 	case statement.RemoveType == ast.ObjectType_OBJECT_TYPE || statement.RemoveType == ast.ObjectType_OBJECT_DOMAIN:
-		if userType := c.findUserType(statement.RemoveType, listStrings(node.GetTypeName().GetNames()), statement.MissingOk); userType != nil {
+		if composite := findComposite(c, statement.RemoveType, node.GetTypeName().GetNames()); composite != nil {
+			return composite.OID
+		} else if userType := c.findUserType(statement.RemoveType, listStrings(node.GetTypeName().GetNames()), statement.MissingOk); userType != nil {
 			return userType.OID
 		}
 	case statement.RemoveType == ast.ObjectType_OBJECT_EXTENSION:

@@ -128,6 +128,8 @@ func editCatalog(c *change, node *ast.Node) string {
 		return createSequence(c, statement.CreateSeqStmt)
 	case *ast.Node_ViewStmt:
 		return createView(c, statement.ViewStmt)
+	case *ast.Node_CompositeTypeStmt:
+		return createComposite(c, statement.CompositeTypeStmt)
 	case *ast.Node_CreateEnumStmt:
 		return createEnum(c, statement.CreateEnumStmt)
 	case *ast.Node_CreateDomainStmt:

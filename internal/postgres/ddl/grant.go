@@ -57,6 +57,8 @@ func resolveSecurable(c *change, objectType ast.ObjectType, node *ast.Node) cata
 			checkKind(relation, catalog.KindSequence)
 		} else if relation.Index != nil {
 			fail(sqlstate.WrongObjectType, `"%s" is an index`, relation.Name)
+		} else if relation.Kind == catalog.KindComposite {
+			fail(sqlstate.WrongObjectType, `"%s" is a composite type`, relation.Name)
 		}
 		return relation
 	case catalog.ClassSchema:
@@ -67,6 +69,7 @@ func resolveSecurable(c *change, objectType ast.ObjectType, node *ast.Node) cata
 	case catalog.ClassRoutine:
 		return findRoutine(c, node.GetObjectWithArgs(), false)
 	case catalog.ClassType:
+		refuseIf(findComposite(c, objectType, node.GetList().GetItems()) != nil, "a privilege on a composite type")
 		return c.findUserType(objectType, listStrings(node.GetList().GetItems()), false)
 	}
 	refuse("a privilege on or an owner of a" + strings.ToLower(formatTag("", objectType)))

@@ -114,10 +114,10 @@ func (c *change) newRelationInSchema(schema catalog.OID, name string, kind catal
 		return nil
 	}
 	relation := &catalog.Relation{Header: catalog.Header{OID: c.Scope.AllocateOID(), Name: name, Schema: schema}, Kind: kind}
-	if kind != catalog.KindView {
+	if kind != catalog.KindView && kind != catalog.KindComposite {
 		relation.Storage = c.editor.AllocateStorage()
 	}
-	if kind == catalog.KindTable || kind == catalog.KindView {
+	if kind != catalog.KindIndex && kind != catalog.KindSequence {
 		c.checkTypeName(schema, name)
 		relation.RowType = c.Scope.AllocateOID()
 		c.Scope.AllocateOID() // It is that of the array type.

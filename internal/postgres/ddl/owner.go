@@ -93,6 +93,10 @@ func setOwner(c *change, object catalog.Securable, owner catalog.OID) {
 }
 
 func alterOwner(c *change, statement *ast.AlterOwnerStmt) string {
+	if composite := findComposite(c, statement.ObjectType, statement.Object.GetList().GetItems()); composite != nil {
+		alterRelationOwner(c, composite, statement.Newowner)
+		return "ALTER TYPE"
+	}
 	object := resolveSecurable(c, statement.ObjectType, statement.Object)
 	c.requireOwner(object)
 	setOwner(c, object, c.resolveNewOwner(statement.Newowner))

@@ -48,7 +48,9 @@ func findAlteredRelation(c *change, name *ast.RangeVar, objectType ast.ObjectTyp
 	kind, isKnown := kindsByObjectType[objectType]
 	refuseIf(!isKnown, formatTag("ALTER", objectType))
 	relation := c.findRelation(name, isOptional)
-	if kind != catalog.KindTable && kind != catalog.KindIndex {
+	if relation != nil && relation.Kind == catalog.KindComposite {
+		fail(sqlstate.WrongObjectType, `"%s" is a composite type`, relation.Name)
+	} else if kind != catalog.KindTable && kind != catalog.KindIndex {
 		checkKind(relation, kind)
 	}
 	return relation
@@ -84,8 +86,15 @@ func renameObject(c *change, statement *ast.RenameStmt) string {
 		c.putObject(schema)
 		reprintDefinitions(c, slices.Collect(c.before.ListUserObjects()))
 	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
+		if composite := findComposite(c, objectType, statement.Object.GetList().GetItems()); composite != nil {
+			renameRelation(c, composite, name)
+			break
+		}
 		userType := c.findUserType(objectType, listStrings(statement.Object.GetList().GetItems()), false)
 		placeType(c, userType, userType.Schema, name)
+	case ast.ObjectType_OBJECT_ATTRIBUTE:
+		objectType = ast.ObjectType_OBJECT_TYPE
+		renameColumn(c, resolveUnusedComposite(c, statement.Relation), statement.Subname, name)
 	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
 		routine := editRoutine(c, objectType, statement.Object.GetObjectWithArgs())
 		placeRoutine(c, routine, routine.Schema, name)
@@ -171,6 +180,13 @@ func moveObject(c *change, statement *ast.AlterObjectSchemaStmt) string {
 		return schema
 	}
 	if statement.ObjectType == ast.ObjectType_OBJECT_TYPE || statement.ObjectType == ast.ObjectType_OBJECT_DOMAIN {
+		if composite := findComposite(c, statement.ObjectType, statement.Object.GetList().GetItems()); composite != nil {
+			if schema := resolveTarget(composite.Name); schema != composite.Schema {
+				placeRelation(c, composite, schema, composite.Name)
+				reprintDefinitions(c, listUsers(c, composite))
+			}
+			return tag
+		}
 		userType := c.findUserType(statement.ObjectType, listStrings(statement.Object.GetList().GetItems()), false)
 		if schema := resolveTarget(userType.Name); schema != userType.Schema {
 			placeType(c, userType, schema, userType.Name)
@@ -222,6 +238,10 @@ func setComment(c *change, statement *ast.CommentStmt) string {
 		c.requireSuperuser("comment on a role")
 		c.editRole(c.findExistingRole(&ast.RoleSpec{Rolename: name}, false).OID, func(role *catalog.Role) { role.Comment = text })
 	case ast.ObjectType_OBJECT_TYPE, ast.ObjectType_OBJECT_DOMAIN:
+		if composite := findComposite(c, statement.Objtype, statement.Object.GetTypeName().GetNames()); composite != nil {
+			setOwnedComment(composite)
+			break
+		}
 		userType := new(*c.findUserType(statement.Objtype, listStrings(statement.Object.GetTypeName().GetNames()), false))
 		userType.Comment = text
 		c.putObject(userType)

@@ -57,7 +57,7 @@ func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
 	if err := e.CheckConflicts(); err != nil {
 		return query.Outcome{}, err
 	} else if e.checkDeferredConflicts(true) != nil { // A rewrite would change the rowids.
-		return query.Outcome{}, query.NewSQLError(sqlstate.ObjectInUse, "cannot change a definition while a deferred constraint has pending trigger events")
+		return query.Outcome{}, query.NewSQLError(sqlstate.FeatureNotSupported, "changing a definition while a deferred constraint is violated is not supported")
 	}
 	e.Violations.conflicts.isPaused = true
 	result, err := e.executeDefinition(node, definitionStorage{e.connection, e})

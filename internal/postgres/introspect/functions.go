@@ -214,6 +214,9 @@ func findSerialSequence(c *call) any {
 
 func findDescription(c *call) any {
 	hasClass := func(class catalog.OID) bool { return len(c.arguments) == 1 || c.getText(1) == systemTables[class].Name }
+	if composite, _ := c.scope.FindOwner(c.getOID(0)).(*catalog.Relation); composite != nil && composite.Kind == catalog.KindComposite {
+		return selectValue[any](composite.RowType == c.getOID(0) && hasClass(typeClass), composite.Comment, nil)
+	}
 	if object := c.scope.FindObject(c.getOID(0)); object != nil && hasClass(getClass(object)) {
 		return object.GetHeader().Comment
 	}

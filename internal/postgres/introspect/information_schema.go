@@ -48,7 +48,8 @@ func init() {
 	define("columns", onSearchPath, func(b *builder) {
 		for _, relation := range b.listRelations() {
 			for _, column := range relation.ListColumns() {
-				if relation.Kind != catalog.KindSequence && relation.Materialization == nil {
+				isVisible := b.scope.Actor.Owns(relation) || b.scope.Actor.HasColumnPrivilege(relation, columnPrivileges, column.Number)
+				if isVisible && relation.Kind != catalog.KindSequence && relation.Kind != catalog.KindComposite && relation.Materialization == nil {
 					addColumn(b, relation, column)
 				}
 			}
@@ -85,6 +86,8 @@ func (b *builder) setName(prefix string, owner catalog.Object, name string) {
 }
 
 func formatInteger(number int64) string { return strconv.FormatInt(number, 10) }
+
+const columnPrivileges = catalog.PrivilegeSelect | catalog.PrivilegeInsert | catalog.PrivilegeUpdate | catalog.PrivilegeReferences
 
 func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
 	dataType := b.scope.GetType(column.Type)

@@ -82,7 +82,7 @@ func init() {
 		for _, table := range b.listRelations() {
 			if table.GetVisibleKind() == catalog.KindTable {
 				b.addRow("schemaname", b.getSchemaName(table), "tablename", table.Name, "tableowner", b.getOwnerName(table),
-					"hasindexes", len(b.scope.ListIndexes(table.OID)) > 0, "hasrules", false, "hastriggers", b.hasTriggers(table), "rowsecurity", false)
+					"hasindexes", len(b.scope.ListIndexes(table.OID)) > 0, "hasrules", false, "hastriggers", b.hasTriggers(table), "rowsecurity", table.HasRowSecurity)
 			}
 		}
 	})

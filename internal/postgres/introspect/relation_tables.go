@@ -74,7 +74,8 @@ func addClasses(b *builder) {
 		b.addRow("oid", relation.OID, "relname", relation.Name, "relnamespace", relation.Schema, "reltype", relation.RowType, "relowner", relation.GetOwner(), "relacl", b.formatACL(relation, relation.ACL),
 			"relfilenode", relation.Storage, "reltuples", -1.0, "relhasindex", len(b.scope.ListIndexes(relation.OID)) > 0, "relpersistence", b.getPersistence(relation),
 			"relkind", string(getKind(b.scope, relation)), "relnatts", len(b.listAttributes(relation)), "relchecks", checkCount, "relhasrules", relation.GetDefiningQuery() != nil,
-			"relhastriggers", b.hasTriggers(relation), "relispopulated", !relation.IsUnpopulated, "relispartition", isPartition(relation), "relhassubclass", len(listChildren(b.scope, relation)) > 0, "relreplident", "n", "reloptions", relation.Options)
+			"relhastriggers", b.hasTriggers(relation), "relispopulated", !relation.IsUnpopulated, "relispartition", isPartition(relation), "relhassubclass", len(listChildren(b.scope, relation)) > 0, "relreplident", "n",
+			"relrowsecurity", relation.HasRowSecurity, "reloptions", relation.Options)
 		if relation.Kind == catalog.KindView && relation.CheckOption != "" {
 			b.setColumns("reloptions", append(slices.Clip(relation.Options), "check_option="+strings.ToLower(relation.CheckOption)))
 		}
@@ -356,8 +357,13 @@ func addDescriptions(b *builder) {
 	}
 	for _, object := range b.objects {
 		header := object.GetHeader()
-		addDescription(address{getClass(object), header.OID, 0}, header.Comment)
-		if relation, isRelation := object.(*catalog.Relation); isRelation {
+		relation, isRelation := object.(*catalog.Relation)
+		if isRelation && relation.Kind == catalog.KindComposite {
+			addDescription(address{typeClass, relation.RowType, 0}, header.Comment)
+		} else {
+			addDescription(address{getClass(object), header.OID, 0}, header.Comment)
+		}
+		if isRelation {
 			for _, column := range relation.Columns {
 				addDescription(address{relationClass, header.OID, column.Number}, column.Comment)
 			}

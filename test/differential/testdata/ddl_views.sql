@@ -77,3 +77,8 @@ DROP TABLE sale CASCADE;
 SELECT count(*) FROM pg_matviews;
 CREATE SCHEMA bundle CREATE VIEW all_parts AS SELECT * FROM part CREATE TABLE part (id int) CREATE INDEX ON part (id);
 SELECT * FROM bundle.all_parts;
+CREATE TABLE swedish (word text COLLATE "sv-x-icu");
+-- refused
+CREATE TABLE swedish_copy AS SELECT * FROM swedish;
+-- refused
+CREATE MATERIALIZED VIEW swedish_copy AS SELECT * FROM swedish;

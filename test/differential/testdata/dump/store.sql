@@ -48,6 +48,11 @@ CREATE UNLOGGED TABLE cache (key text PRIMARY KEY, value json);
 CREATE FUNCTION get_total(target_order int) RETURNS numeric LANGUAGE sql STABLE STRICT SECURITY DEFINER SET search_path = store
   AS $$ SELECT sum(amount) FROM line WHERE order_id = target_order $$;
 REVOKE EXECUTE ON FUNCTION get_total FROM PUBLIC;
+CREATE TYPE summary AS (state order_state, total numeric(10,2), labels text[]);
+COMMENT ON TYPE summary IS 'One state';
+COMMENT ON COLUMN summary.total IS 'Net';
+CREATE FUNCTION count_summaries(summaries summary[]) RETURNS int LANGUAGE sql AS 'SELECT cardinality(summaries)';
+ALTER TABLE cache ENABLE ROW LEVEL SECURITY;
 CREATE FUNCTION record_order() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO store.event (day, body) VALUES (new.placed, 'order ' || new.id);
