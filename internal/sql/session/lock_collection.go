@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/engine"
@@ -21,6 +22,8 @@ type lockCollection struct {
 	// firstRowValues holds the locks of the unique values of the first changed row. It needs StartChangeLog.
 	firstRowValues  []rowlock.Key
 	conflictingRows []rowlock.Request
+	// freeingTables holds the tables of all freedValues, also those beyond the limit.
+	freeingTables []*rowchange.Table
 	// freedValues holds the locks of the unique values that rows have given up.
 	freedValues []rowlock.Key
 	// skippingQuery is set while a query with SKIP LOCKED runs.
@@ -116,6 +119,9 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 		s.Changes.VisitFormerParentValues(change, func(key rowlock.Key) { addShared(getFormerParentKey(key)) }),
 		s.Changes.VisitUniqueValues(change, rowchange.New, true, addExclusive),
 		s.Changes.VisitParentValues(change, addShared))
+	if hasFreedValue && !slices.Contains(s.locks.freeingTables, change.Table) {
+		s.locks.freeingTables = append(s.locks.freeingTables, change.Table)
+	}
 	if hasFreedValue {
 		addExclusive(getFreedValuesKey(change.GetRowLockKey()))
 	}

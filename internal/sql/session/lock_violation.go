@@ -5,6 +5,7 @@ import (
 	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
+	"quorate/internal/sql/syntax"
 )
 
 // As in PostgreSQL, a statement that violates a key first waits for the transactions that are removing the cause, and then
@@ -44,4 +45,17 @@ func (s *Session) addConflictingRow(request rowlock.Request) {
 	if len(s.locks.conflictingRows) < maxConflictingRowCount {
 		s.locks.conflictingRows = append(s.locks.conflictingRows, request)
 	}
+}
+
+// ListChildTableLocks returns the locks that keep others from referring to any unique value that the statements since
+// ClearChangedRows have freed. They replace the locks of those values.
+func (s *Session) ListChildTableLocks() (requests []rowlock.Request, err error) {
+	for index := 0; index < len(s.locks.freeingTables) && err == nil; index++ {
+		err = s.ForEachRow(`SELECT DISTINCT child.name FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS reference
+			WHERE child.type = 'table' AND reference."table" = `+syntax.QuoteString(s.locks.freeingTables[index].Name)+" COLLATE NOCASE", func(row []query.Value) error {
+			requests = append(requests, rowlock.Request{Key: s.Changes.GetTable(string(row[0].Bytes())).GetLockKey(), Mode: rowlock.ModeShared})
+			return nil
+		})
+	}
+	return requests, err
 }

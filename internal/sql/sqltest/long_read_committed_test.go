@@ -294,3 +294,12 @@ func TestRequestInAPostgresDatabaseWaitsWithoutALimit(t *testing.T) {
 	holder.mustCommit()
 	requireEqual(t, isWaiting && getResult() == formatOutcome("", 1, nil), true)
 }
+
+func TestDeletionOfManyParentsLeavesNoOrphan(t *testing.T) {
+	t.Parallel()
+	run, transaction := newShop(t, "CREATE TABLE parent (id integer PRIMARY KEY)", "INSERT INTO parent SELECT generate_series(1, 140000)", "CREATE TABLE child (parent integer PRIMARY KEY REFERENCES parent)")
+	run.mustRun(transaction, "DELETE FROM parent")
+	_, getResult := run.node.startCall(func() string { return run.runStatement(nil, "INSERT INTO child VALUES (7)") })
+	commitResult := run.runStatement(transaction, "COMMIT")
+	requireEqual(t, getResult()+", "+commitResult, "error 23503, "+formatOutcome("", 0, nil))
+}

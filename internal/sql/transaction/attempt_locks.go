@@ -55,8 +55,8 @@ func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool
 	}
 }
 
-// escalateLocks makes observed lock its tables exclusively. It reports whether it also locks the parents of all its rows.
-func (t *Transaction) escalateLocks(observed *writer.Observation) (locksParents bool) {
+// escalateLocks makes observed lock its tables exclusively. It reports whether the locks also keep all foreign keys valid.
+func (t *Transaction) escalateLocks(observed *writer.Observation) (coversForeignKeys bool) {
 	s, parents := t.connection.Session, map[rowlock.Key]bool{}
 	observed.Locks = slices.Clone(s.GetTableLocks())
 	for _, request := range s.ChangedRows.Others {
@@ -66,7 +66,9 @@ func (t *Transaction) escalateLocks(observed *writer.Observation) (locksParents 
 			observed.Locks = append(observed.Locks, table)
 		}
 	}
-	if !s.HasAllSharedLocks() || len(parents) > 0 && t.readCommitted.lockCount+len(parents) > maxLockCount+maxLockCount/2 {
+	childLocks, err := s.ListChildTableLocks()
+	observed.Locks = append(observed.Locks, childLocks...)
+	if err != nil || !s.HasAllSharedLocks() || len(parents) > 0 && t.readCommitted.lockCount+len(parents) > maxLockCount+maxLockCount/2 {
 		return false
 	}
 	for key := range parents {
