@@ -71,7 +71,7 @@ func (d *Database) ListExtensions() (extensions []*Extension) {
 func (s Scope) ResolveExtensions(schemaName string) []*Extension {
 	return slices.DeleteFunc(s.ListExtensions(), func(extension *Extension) bool {
 		if schemaName == "" {
-			return extension.Schema != SystemSchemaOID && !slices.Contains(s.SearchPath, extension.Schema)
+			return !s.SeesAllExtensions && extension.Schema != SystemSchemaOID && !slices.Contains(s.SearchPath, extension.Schema)
 		}
 		return s.FindSchemaByOID(extension.Schema).Name != schemaName
 	})

@@ -122,7 +122,8 @@ func isDefinition(node *ast.Node) bool {
 func (f *frame) getScope() catalog.Scope {
 	scope := f.runner.refreshCaches()
 	if f.routine.SearchPath != nil {
-		return scope.NewScope(f.routine.SearchPath)
+		scope = scope.NewScope(f.routine.SearchPath)
+		scope.SeesAllExtensions = f.routine == helperRoutine
 	}
 	return scope
 }
