@@ -196,6 +196,8 @@ func (r *reference) chooseArgument(f *Function, index int, t *types.Type) (Value
 		}
 		if f.Name == "to_tsquery" && t == types.Text {
 			text = generateSearchQuery(r.random, "the;a;ships;Port:*;'bill of lading':A;north-east;1.5;','", 3)
+		} else if f.Name == "ts_headline" && index > 0 {
+			text = generateHeadlineArgument(r.random, index)
 		} else if f.Extension == "pg_trgm" {
 			text = generateText(r.random, "a;b;ab;Ba; ; ;c1;é")
 		} else if slices.Contains(ConfiguredFunctions[:], f.Name) && t == types.Text {

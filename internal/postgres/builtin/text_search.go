@@ -39,6 +39,11 @@ func (t *table) addTextSearch() {
 			}
 		}
 	}
+	for _, f := range t.matchFunctions("ts_headline") {
+		if f.ArgumentTypes[0] == types.Regconfig && f.Result == types.Text {
+			f.Scalar = func(c *Call, a []Value) (Value, error) { return analyzeText(c, f, a, 0) }
+		}
+	}
 	for name, vectorIndex := range map[string]int{"ts_match_vq": 0, "ts_match_qv": 1} {
 		t.addScalar(name, func(c *Call, a []Value) (Value, error) {
 			return newBool(readVector(a[vectorIndex]).Matches(c.readConstantQuery(a[1-vectorIndex])))
@@ -74,6 +79,8 @@ func analyzeText(c *Call, f *Function, a []Value, syntax textsearch.Syntax) (Val
 		return Value{}, newRefusal("the text search configuration with OID %d is not supported", a[0].Integer())
 	case f.Result == types.SearchQuery:
 		return types.NewSearchQuery(analyzer.BuildQuery(aliasText(a[1]), syntax))
+	case f.Result == types.Text:
+		return buildHeadline(c, analyzer, a[1:])
 	case f.ArgumentTypes[1] == types.Text:
 		return types.NewSearchVector(analyzer.BuildVector(slices.Values([]string{aliasText(a[1])})))
 	}

@@ -24,16 +24,16 @@ func getSearchConfiguration(c *builtin.Call, _ []query.Value) (query.Value, erro
 	return types.Regconfig.ParseText(&c.Context, name.Bytes())
 }
 
-func callWithConfiguration(c *builtin.Call, name string, textType *types.Type, text query.Value) (query.Value, error) {
+func callWithConfiguration(c *builtin.Call, name string, textType *types.Type, arguments ...query.Value) (query.Value, error) {
 	configuration, err := getSearchConfiguration(c, nil)
 	if err != nil {
 		return query.Value{}, err
 	}
 	overloads := builtin.FindFunctions(name)
 	index := slices.IndexFunc(overloads, func(f *builtin.Function) bool {
-		return slices.Equal(f.ArgumentTypes, []*types.Type{types.Regconfig, textType})
+		return len(f.ArgumentTypes) == len(arguments)+1 && f.ArgumentTypes[0] == types.Regconfig && f.ArgumentTypes[1] == textType
 	})
-	return overloads[index].Evaluate(c, []query.Value{configuration, text})
+	return overloads[index].Evaluate(c, append([]query.Value{configuration}, arguments...))
 }
 
 func init() {
@@ -48,6 +48,9 @@ func init() {
 			return callWithConfiguration(c, "to_tsvector", documentType, arguments[0])
 		})
 	}
+	builtin.Implement("ts_headline(text,tsquery) ts_headline(text,tsquery,text)", func(c *builtin.Call, arguments []query.Value) (query.Value, error) {
+		return callWithConfiguration(c, "ts_headline", types.Text, arguments...)
+	})
 	builtin.Implement("ts_match_tt ts_match_tq", func(c *builtin.Call, arguments []query.Value) (_ query.Value, queryError error) {
 		searchQuery := arguments[1]
 		if searchQuery.Kind() == query.KindText {

@@ -41,28 +41,34 @@ type Analyzer struct {
 	Poll func() error
 }
 
+// normalizeToken returns the lexeme of an indexed token, or "" for a stop word.
+func (c Configuration) normalizeToken(token string, class tokenClass) string {
+	const maxStemmedBytes = 1000
+	lexeme := strings.Map(func(character rune) rune {
+		if character >= 'A' && character <= 'Z' {
+			return character + 'a' - 'A'
+		}
+		return character
+	}, token)
+	if class&isStemmed == 0 || c != English || len(lexeme) > maxStemmedBytes {
+		return lexeme
+	} else if _, isStopWord := englishStopWords[lexeme]; isStopWord {
+		return ""
+	}
+	return stemEnglish(lexeme)
+}
+
 // visitLexemes passes each lexeme of text with its position, counted after positionCount, and returns the new count.
 // A stop word only takes a position.
 func (a Analyzer) visitLexemes(text string, positionCount int, visit func(lexeme string, position int)) (int, error) {
-	const maxStemmedBytes = 1000
-	t := tokenizer{text: text, poll: a.Poll, visit: func(token string, isWord bool) {
-		if len(token) > maxLexemeBytes {
+	t := tokenizer{text: text, poll: a.Poll, visit: func(token string, class tokenClass) {
+		if class&isIndexed == 0 || len(token) > maxLexemeBytes {
 			return
 		}
 		positionCount++
-		lexeme := strings.Map(func(character rune) rune {
-			if character >= 'A' && character <= 'Z' {
-				return character + 'a' - 'A'
-			}
-			return character
-		}, token)
-		if isWord && a.Configuration == English && len(lexeme) <= maxStemmedBytes {
-			if _, isStopWord := englishStopWords[lexeme]; isStopWord {
-				return
-			}
-			lexeme = stemEnglish(lexeme)
+		if lexeme := a.normalizeToken(token, class); lexeme != "" {
+			visit(lexeme, min(positionCount, maxPosition))
 		}
-		visit(lexeme, min(positionCount, maxPosition))
 	}}
 	err := t.run()
 	return positionCount, err

@@ -20,7 +20,7 @@ import (
 // digits, Z for the end and * for any byte. The states "email" and "url" are in matchSpecial.
 const grammar = `
 start <?tag A>ascii L>word 0>unsigned -+?sign &?entity ~?home /?slash .?dot *>blank
-blank <-+&/L0=skipped *>blank =skipped
+blank <-+&/L0=blank *>blank =blank
 ascii A>ascii .?label .?suffix -?hostPart -?hyphen _?hostPart @?email :?scheme /?slash 0?host 0>mixed L>word =stemmed
 word L>word 0>mixed -?hyphen =stemmed
 mixed L0>mixed @?email /?slash .?suffix -?mixedHyphen =plain
@@ -29,22 +29,23 @@ compound L>compound 0>mixedCompound -?hyphen =stemmedCompound
 mixedHyphen L>mixedCompound 0>compoundDigits
 compoundDigits 0>compoundDigits L>mixedCompound
 mixedCompound L0>mixedCompound -?mixedHyphen =plainCompound
-unsigned 0>unsigned .?label .?point eE?exponent -_?hostPart @?email A?host L>mixed /?slash =plain
+unsigned 0>unsigned .?label .?point eE?exponent -_?hostPart @?email A?host L>mixed /?slash =number
 point 0>decimal
-decimal 0>decimal .?versionPoint eE?exponent =plain
+decimal 0>decimal .?versionPoint eE?exponent =number
 versionPoint 0>version
-version 0>version .?versionPoint =plain
+version 0>version .?versionPoint =number
 sign 0>signed
-signed 0>signed .?signedPoint eE?exponent =plain
+signed 0>signed .?signedPoint eE?exponent =number
 signedPoint 0>signedDecimal
-signedDecimal 0>signedDecimal .?signedVersion eE?exponent =plain
+signedDecimal 0>signedDecimal .?signedVersion eE?exponent =number
 signedVersion 0=signedVersion
 exponent 0>exponentDigits -+>exponentSign
 exponentSign 0>exponentDigits
-exponentDigits 0>exponentDigits =plain
+exponentDigits 0>exponentDigits =number
 scheme />schemeSlash
-schemeSlash />skipped
-skipped =skipped
+schemeSlash />markup
+markup =markup
+tagEnd =tag
 label A>labelLetter 0>host
 labelLetter A>domain 0?host -_?hostPart .?label @?email
 domain A>domain 0>host :?colon -_?hostPart .?label @?email /?url =host
@@ -60,18 +61,18 @@ dots /?slash /SZ=plain
 file A0_->file .?suffix /?slash =plain
 suffix A0_>file
 entity #>entityNumber A:_>entityName
-entityName L0:_.->entityName ;>skipped
+entityName L0:_.->entityName ;>markup
 entityNumber xX>hexadecimalStart 0>entityDigits
-entityDigits 0>entityDigits ;>skipped
+entityDigits 0>entityDigits ;>markup
 hexadecimalStart H>hexadecimal
-hexadecimal H>hexadecimal ;>skipped
+hexadecimal H>hexadecimal ;>markup
 tag />closing !>declaration ?>instruction A:_>tagName
 closing A>tagName
 instruction x>attributes
 declaration ->commentStart dD>attributes
-tagName />emptyTag >>skipped S>attributes L0:_.->tagName
-emptyTag >>skipped
-attributes >>skipped '>quoted ">doubleQuoted A0S=-_#/:.&?%~>attributes
+tagName />emptyTag >>tagEnd S>attributes L0:_.->tagName
+emptyTag >>tagEnd
+attributes >>tagEnd '>quoted ">doubleQuoted A0S=-_#/:.&?%~>attributes
 quoted \>quotedEscape '>attributes *>quoted
 quotedEscape *>quoted
 doubleQuoted \>doubleQuotedEscape ">attributes *>doubleQuoted
@@ -79,7 +80,7 @@ doubleQuotedEscape *>doubleQuoted
 commentStart ->comment
 comment ->commentDash *>comment
 commentDash ->commentEnd *>comment
-commentEnd ->commentEnd >>skipped *>comment
+commentEnd ->commentEnd >>tagEnd *>comment
 email
 url`
 
@@ -155,11 +156,31 @@ var getStartState = sync.OnceValue(func() *state {
 	return states["start"]
 })
 
-// tokenizer divides a text into the tokens that a configuration indexes.
+// tokenClass is a set of the properties of a token.
+type tokenClass byte
+
+const (
+	isIndexed tokenClass = 1 << iota
+	// isStemmed means that a language's dictionary applies.
+	isStemmed
+	// isUncounted means that the token does not count as a word of a headline.
+	isUncounted
+	// isBadEndpoint means that a headline should not start or end with the token.
+	isBadEndpoint
+	isTag
+	// hasParts means that the next tokens repeat its text.
+	hasParts
+
+	blank     = isUncounted | isBadEndpoint
+	composite = blank | isIndexed | hasParts
+)
+
+const stepsPerPoll = 1 << 16
+
+// tokenizer divides a text into tokens.
 type tokenizer struct {
-	text string
-	// visit receives a token, and whether a language's dictionary applies to it.
-	visit func(token string, isWord bool)
+	text  string
+	visit func(token string, class tokenClass)
 	// poll follows a number of steps, since backtracking can take more than linear time.
 	poll func() error
 	err  error
@@ -170,7 +191,7 @@ type tokenizer struct {
 
 // match returns the end and the kind of the token, or no kind.
 func (t *tokenizer) match(current *state, offset int) (end int, kind string) {
-	const maxDepth, stepsPerPoll = 10_000, 1 << 16
+	const maxDepth = 10_000
 	if t.depth++; t.depth > maxDepth {
 		t.err = query.NewSQLError(sqlstate.ProgramLimitExceeded, "a token has more than %d parts", maxDepth)
 	}
@@ -221,29 +242,9 @@ func (t *tokenizer) matchSpecial(name string, offset int) (end int, kind string)
 func (t *tokenizer) run() error {
 	isInScript := false
 	for start := 0; start < len(t.text) && t.err == nil; {
-		if isInScript && t.text[start] != '<' {
-			start++
-			continue
-		}
-		end, kind := t.match(getStartState(), start)
-		token := t.text[start:max(start, end)]
-		switch kind {
-		case "stemmed", "plain", "host":
-			t.visit(token, kind == "stemmed")
-		case "url":
-			t.visit(token, false)
-			t.visit(t.text[start:t.hostEnd], false)
-			t.visit(t.text[t.hostEnd:end], false)
-		case "stemmedCompound", "plainCompound":
-			t.visit(token, kind == "stemmedCompound")
-			for part := range strings.SplitSeq(token, "-") {
-				t.visit(part, !strings.ContainsAny(part, "0123456789"))
-			}
-			if getByte(t.text, end) == '-' && isDigit(getByte(t.text, end+1)) { // This hyphen is no sign.
-				end++
-			}
-		case "signedVersion":
-			end = start + 1
+		end, kind := start+1, "blank"
+		if !isInScript || t.text[start] == '<' {
+			end, kind = t.match(getStartState(), start)
 		}
 		if t.text[start] == '<' {
 			name := strings.ToLower(t.text[start:min(start+len("</script>"), len(t.text))])
@@ -251,7 +252,48 @@ func (t *tokenizer) run() error {
 				isInScript = name[1] != '/'
 			}
 		}
-		start = end
+		for isInScript && kind == "blank" && end < len(t.text) && t.text[end] != '<' {
+			end++
+		}
+		start = t.emitTokens(start, max(start, end), kind)
 	}
 	return t.err
+}
+
+// emitTokens visits a match and its parts, and returns the offset of the next match.
+func (t *tokenizer) emitTokens(start, end int, kind string) int {
+	switch token := t.text[start:end]; kind {
+	case "stemmed":
+		t.visit(token, isIndexed|isStemmed)
+	case "plain", "host":
+		t.visit(token, isIndexed)
+	case "number":
+		t.visit(token, isIndexed|isBadEndpoint)
+	case "markup":
+		t.visit(token, isBadEndpoint)
+	case "tag":
+		t.visit(token, blank|isTag)
+	case "url":
+		t.visit(token, composite)
+		t.visit(t.text[start:t.hostEnd], isIndexed)
+		t.visit(t.text[t.hostEnd:end], isIndexed)
+	case "stemmedCompound", "plainCompound":
+		t.visit(token, map[bool]tokenClass{true: isStemmed}[kind == "stemmedCompound"]|composite)
+		for index, part := range strings.Split(token, "-") {
+			if index > 0 {
+				t.visit("-", blank)
+			}
+			t.visit(part, map[bool]tokenClass{false: isStemmed}[strings.ContainsAny(part, "0123456789")]|isIndexed)
+		}
+		if getByte(t.text, end) == '-' && isDigit(getByte(t.text, end+1)) { // This hyphen is no sign.
+			t.visit("-", blank)
+			end++
+		}
+	case "signedVersion":
+		end = start + 1
+		t.visit(token[:1], blank)
+	default:
+		t.visit(token, blank)
+	}
+	return end
 }

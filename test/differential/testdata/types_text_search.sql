@@ -14,3 +14,6 @@ SELECT to_tsvector('The ships');
 SELECT to_tsquery('a &');
 -- refused
 SELECT to_tsvector('german', 'Schiffe');
+SELECT ts_headline('The <i>ships</i> leave the north-east port', 'ships & port'), ts_headline('a ship, a crane and a port', 'ship | port', 'MaxFragments=2, MinWords=1, MaxWords=2');
+-- refused
+SELECT ts_headline('"a ship"'::jsonb, 'ship');
