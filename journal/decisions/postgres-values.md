@@ -49,6 +49,9 @@ published algorithm. Stored columns freeze the stems, so a library whose revisio
 manual, PostgreSQL's manual of functions, HTML templates, and German, Russian and Japanese messages) `to_tsvector` and `websearch_to_tsquery` gave no
 difference; lines with 20 dashes in a row, on which PostgreSQL's own parser of queries fails, were left out for the latter. `to_tsvector` took 0.82 s for them, against 0.32 s, in single runs.
 
+`ts_headline` follows the selection of PostgreSQL's `wparser_def.c`. It gave no difference in 40,000 generated calls, or in 40,000 calls on excerpts of the same
+corpus, which took 3.6 s against 2.0 s in a single run.
+
 `ts_rank` differed in long queries with one lexeme both as a word and as a prefix: PostgreSQL keeps whichever its unstable sort puts first. That case is refused.
 
 ## Memory
@@ -120,7 +123,7 @@ Lookaround and back references use a small backtracker over `regexp/syntax`. A l
 
 ## Remaining work, in order
 
-1. `ts_headline`, other configurations of text search, and an inverted index for `tsvector`, trigrams and `jsonb`, whose searches scan today.
+1. Other configurations of text search, and an inverted index for `tsvector`, trigrams and `jsonb`, whose searches scan today.
 2. `txid_current` and `inet_client_addr`, which audit triggers call. A statement has neither input.
 3. Geometric types, `xml`, `macaddr8`, `ltree`; hypothetical-set aggregates; `pg_input_error_info`, which needs PostgreSQL's exact messages.
 4. Batch forms of the hot functions for a vectorized executor, and a merge step for accumulators.

@@ -254,9 +254,10 @@ func generateSearchQuery(random *rand.Rand, operands string, depth int) string {
 
 // generateHeadlineArgument returns the text, the query or the options for the index 1, 2 or 3.
 func generateHeadlineArgument(random *rand.Rand, index int) (text string) {
-	if index == 2 {
+	switch index {
+	case 2:
 		return generateSearchQuery(random, "ship;port;cargo;s:*;port:A;east;north-east;1.5", 2)
-	} else if index == 3 {
+	case 3:
 		options := strings.Split(`HighlightAll=yes;MaxFragments=1;MaxFragments = '3';MaxFragments=2;ShortWord=0;ShortWord=4;StartSel='a''b\\';"stopsel"="x"" y";FragmentDelimiter=007;x=1;MinWords=x;StopSel='a;MaxWords`, ";")
 		minimum := 1 + random.IntN(5)
 		return fmt.Sprintf("MinWords=%d, MaxWords=%d %s,%s", minimum, minimum+1+random.IntN(6), options[random.IntN(9)], options[random.IntN(len(options))])
