@@ -1,0 +1,66 @@
+# Loads and index builds write their pages into hidden tables
+
+Status: current
+
+## Problem
+
+`.import` loaded 35,000 rows/s, against 430,000 for PostgreSQL's `COPY`. One `COPY` was limited to 96 MiB, because its chunks were
+statements in a transaction's log, so `pg_dump | psql` failed on any real table. The benchmark's 26 GB took 30 minutes. An index on 10 million
+rows took 14 s, 70% of it in SQLite's sorter, and started again at each election.
+
+[Bulk work](../../docs/internals/bulk-work.md) describes the result. This entry has the options and the measurements.
+
+## Where unfinished pages live
+
+| Option | Why not |
+|---|---|
+| Reserved pages, as for long writes | They are in the stored freelist, so they end with the epoch, and a transaction's private copy would allocate them |
+| Trees that only a job record owns | `VACUUM`, the integrity check, backups and the search for orphans each need a case, and a commit needs a hook that releases them |
+| A spilled transaction log with the chunks as statements | Every row passes through SQLite twice, and the transaction cannot resume |
+| **Rows of `sqlite_schema`** | Chosen. Everything that walks pages knows them, and an exchange of `rootpage` is an ordinary change that a savepoint undoes and a replay repeats |
+
+The price is two changes of the schema version for each load or build. They keep the definition version, so no client's plan fails, but every
+connection loads the schema again and a running long write starts again.
+
+An index's b-tree cannot be declared as a table `WITHOUT ROWID`, whose key the integrity check requires to be ordered and not null. It is a partial index
+with `WHERE 0`, for which the check counts no entries. `REINDEX` without a name would empty it, so the authorizer skips those names.
+
+## Following the table during a build
+
+The former build kept two versions and compared each changed row in both. The older version ends with its leader.
+
+| Option | Why not |
+|---|---|
+| Hidden partial indexes that SQLite maintains, with a bound that advances | A schema change for each step of progress |
+| Hidden triggers that fill a log | `REPLACE` fires none, and a read-committed commit applies rows without triggers |
+| A durable log of keys only | Removing an entry needs the old values, or a pass over the whole index after each election |
+| **A durable log of keys and old values, appended when a batch is sealed** | Chosen. Applying a change is idempotent, so the scan can read each range from another version, and pins none |
+
+An update that leaves the indexed columns unchanged logs nothing.
+
+SQLite computes the entries with a `SELECT` in a scratch schema, for every kind of index. That costs 0.22 µs a row of the scan's 0.4. Parsing the records
+in Go would save most of it for plain indexes, and would be a second implementation of defaults, affinities and generated columns. It was not built.
+`NOT INDEXED` has no effect on a table `WITHOUT ROWID`, whose scan therefore names the primary key's index. A query accepts `'now'` and `'localtime'`,
+which an index refuses, so those builds are left to SQLite.
+
+## What failed first
+
+| Attempt | Result | Change |
+|---|---|---|
+| Rounds of 4 s | With a leader change every 4.5 s, no round was ever stored: unfinished after 12 changes | Rounds start at 0.25 s after an election: 20 s, through 4 changes |
+| The router's limits | Its hold time counted from the first failure, and it allowed two lost leaders | They start again after an attempt of four election timeouts |
+| The same limits for a load | A stall of 10 s lost a 26 GB load after 298 s | The receiving node repeats a step for a minute |
+| Worker count from the pacer | Its first step always counts as busy, so one worker scanned: 5.7 s | Further workers pause between ranges while commits or tasks arrive |
+| Paced catch-up that rewrote each leaf | An `UPDATE` of 80,000 of 400,000 rows took 64 s to follow | Edits in place, no pauses, and one restart after such a transaction: 1.5 s |
+| Log batches of 4,096 changes | A short epoch never recorded a position | A batch is eight steps |
+| A load inside a transaction | The idle timeout would have ended the transaction after a minute | The connection describes its statement every 5 s |
+
+## The primary key after the rows
+
+`pg_dump` and `pgbench -i` add the key last, and an integer key must become the rowid. The rewrite took 9.7 s for 3 million rows, of a load of 14.2 s.
+A `COPY` into a table without indexes now uses an ascending first column as the hidden rowid, and `ADD PRIMARY KEY` only checks that: 0.5 s, of 3.7 s.
+A unique index in place of the rowid would have been as fast for any order, but would slow every later query by key.
+A dump of a table that has been updated is not in order, and still takes the rewrite.
+
+An omitted serial key is predicted from the sequence's stored state, and the last statement draws the values. If they differ, the rows are inserted with
+those drawn, so no value is skipped. For 4 million rows in a transaction, 44 s became 7 s.
