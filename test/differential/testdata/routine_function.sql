@@ -21,7 +21,7 @@ SELECT open_account('d') + 100;
 SELECT * FROM open_account('e') AS id;
 SELECT open_account('a');
 -- refused
-SELECT open_account(name || 'x') FROM accounts;
+SELECT name FROM accounts WHERE open_account(name || 'x') IS NULL;
 SELECT * FROM accounts ORDER BY id;
 CREATE FUNCTION factorial_of(n integer) RETURNS numeric LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN IF n <= 1 THEN RETURN 1; END IF; RETURN n * factorial_of(n - 1); END $$;
 SELECT n, factorial_of(n) FROM generate_series(0, 20, 10) n;
