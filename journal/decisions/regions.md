@@ -34,3 +34,11 @@ leave the cluster there. The joint change is safe for disjoint sets, and the exi
 - Nobody tells the other replicas to join. The new cluster fences the old one, and a fenced *replica* sets its files aside and restarts. That also covers one that was down. A fenced voter never does so,
   because it may hold acknowledged writes.
 - Two operators who pass `--force` and reach different replicas can create two successors, which do not fence each other.
+
+## Measurements
+
+The manual's drill on six nodes with TLS, users and an archive, 1 GB of data and three shared cores, one run: a switchover took 0.07 and 0.5 s. The promotion took 3.5 s, of which 3 s is the command's wait for the
+paused voters, and full strength 4.6 s more. Larger data and a real distance were not measured.
+
+A model-written review ran 24 switchovers with a kill, wipe or pause, and 17 promotions with kills during them, and found no lost write, stale read or second history. With all replicas paused, the longest gap between writes was 14 ms.
+It found that replicas which had rebooted since the loss could not be promoted, because the command looked for the incarnation in their rows.
