@@ -68,6 +68,19 @@ func (w definitionWriter) formatCheck(table *catalog.Relation, constraint *catal
 	return lowerExpression(w.loadExpression(table, constraint.Check, ir.NewTyped(types.Bool)))
 }
 
+// formatStoredCheck makes a check that is NOT VALID name every column, because SQLite runs it only in an UPDATE that assigns one.
+func (w definitionWriter) formatStoredCheck(table *catalog.Relation, constraint *catalog.Constraint) string {
+	sql := w.formatCheck(table, constraint)
+	if !constraint.IsNotValid {
+		return sql
+	}
+	sql = "CASE WHEN 1 THEN " + sql
+	for _, column := range table.ListColumns() {
+		sql += " WHEN " + catalog.GetColumnStorageName(column.Number) + " THEN 1"
+	}
+	return sql + " END"
+}
+
 func (w definitionWriter) formatColumn(table *catalog.Relation, column *catalog.Column, hasConstraints bool) string {
 	sql := catalog.GetColumnStorageName(column.Number)
 	if column.IsDropped {
@@ -140,7 +153,7 @@ func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bo
 		switch {
 		case !hasConstraints:
 		case constraint.Check != nil:
-			elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, w.formatCheck(table, &constraint)))
+			elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, w.formatStoredCheck(table, &constraint)))
 		case key != nil && !table.SkipsForeignKeys:
 			if key.IsMatchFull && len(key.Columns) > 1 {
 				elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, formatMatchFull(constraint.Columns)))

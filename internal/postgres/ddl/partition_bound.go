@@ -183,7 +183,7 @@ func (w definitionWriter) listPartitionChecks(parent *catalog.Relation) (element
 	for _, partition := range w.database.ListChildren(parent.OID) {
 		for _, own := range partition.Constraints {
 			if own.Check != nil && !own.IsInherited {
-				elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (iif(%s, %s, 1))`, own.OID, w.formatMembership(partition), w.formatCheck(parent, &own)))
+				elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (iif(%s, %s, 1))`, own.OID, w.formatMembership(partition), w.formatStoredCheck(parent, &own)))
 			}
 		}
 	}

@@ -152,3 +152,12 @@ INSERT INTO collated VALUES ('ä'), ('z');
 SELECT name, (SELECT collation_name FROM information_schema.columns WHERE table_name = 'collated') FROM collated WHERE name = 'ä';
 -- refused
 SELECT name FROM collated ORDER BY name;
+-- Any update of a row tests a check that is NOT VALID.
+CREATE TABLE legacy (id int PRIMARY KEY, amount int, note text);
+INSERT INTO legacy VALUES (1, -1), (2, NULL);
+ALTER TABLE legacy ADD CHECK (amount > 0) NOT VALID, ADD later int;
+UPDATE legacy SET note = 'old' WHERE id = 1;
+UPDATE legacy SET id = 3 WHERE id = 1;
+UPDATE legacy SET later = 1 WHERE id = 2 RETURNING *;
+ALTER TABLE legacy ALTER id TYPE text;
+UPDATE legacy SET amount = 1 WHERE id = '1' RETURNING *;
