@@ -66,6 +66,9 @@ var lockSteps = []string{
 	"a BEGIN => ", "a DECLARE jobs CURSOR FOR SELECT pg_try_advisory_xact_lock(id) FROM job => ", "a FETCH jobs => true",
 	"b SELECT pg_try_advisory_xact_lock(11) => false", "a COMMIT => ",
 
+	"a BEGIN ISOLATION LEVEL SERIALIZABLE => ", "a INSERT INTO job SELECT 20 + n FROM generate_series(1, 2) AS n WHERE n = 1 OR pg_try_advisory_xact_lock(n + 20) => ",
+	"b SELECT pg_try_advisory_xact_lock(22) => false", "a COMMIT => ", "b SELECT count(*) FROM job WHERE id > 20 => 2",
+
 	// A cycle through a row lock ends long before any timeout.
 	"b SET deadlock_timeout = '1min' => ", "a BEGIN => ", "a SELECT id FROM job WHERE id = 11 FOR UPDATE => 11", "b SELECT pg_advisory_lock(7) => ", "b DELETE FROM job WHERE id = 11 RETURNING id &",
 	"a SELECT pg_advisory_lock(7) => 40P01", "b & => 11", "a ROLLBACK => ",

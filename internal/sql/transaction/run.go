@@ -126,6 +126,11 @@ func (t *Transaction) runLocked(statement *query.Statement, results query.Result
 	case connection.IsBroken() || !connection.InTransaction() || isAbandoned && hasEffects:
 		_ = t.endLocked(errStatementEndedTransaction)
 		return outcome, err
+	case outcome.Effects != nil && outcome.Effects.LockRequest != nil && outcome.Error != nil: // Only its repetition is logged.
+		if hasEffects {
+			t.discardCopyLocked()
+		}
+		return outcome, err
 	case !isLogged || isAbandoned && t.connection.digester.RowCount() == 0:
 		return outcome, err
 	case isAbandoned:
