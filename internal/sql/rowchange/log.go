@@ -1,6 +1,8 @@
 package rowchange
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowid"
@@ -28,6 +30,13 @@ type Log struct {
 	// spool, if set, holds the first spooledBytes of the encoding, and encoded the rest.
 	spool        Spool
 	spooledBytes int
+
+	// IsHashing adds the next changes to ContentHash, which depends on neither their order nor the names of their tables.
+	// A rollback to a savepoint does not change it. Start resets both.
+	IsHashing   bool
+	ContentHash uint64
+	// KeepsOnlyHash makes the log discard each change. Start resets it.
+	KeepsOnlyHash bool
 }
 
 // Spool stores the encoding of one Log outside the memory.
@@ -129,10 +138,16 @@ func (l *Log) RecordChange(change *Change) {
 		l.encoded, l.lastTable = codec.AppendUint(codec.AppendString(l.encoded, change.Table.Name), layout.Hash), change.Table
 		l.isIncomplete = change.Table.Name == ""
 	}
+	contentOffset := len(l.encoded)
 	if change.HasSide(Old) {
 		l.encoded = codec.AppendUint(change.AppendKey(l.encoded, Old), change.HashOldRow(layout))
 	}
-	l.appendNewValues(change, layout)
+	if l.appendNewValues(change, layout); l.IsHashing {
+		l.ContentHash += xxh3.Hash(l.encoded[contentOffset:])
+	}
+	if l.KeepsOnlyHash {
+		l.encoded = l.encoded[:0]
+	}
 }
 
 func getOperation(change *Change) uint64 {

@@ -85,6 +85,7 @@ func (t *Table) grantLocked(l *lock, owner *Owner, mode Mode) {
 	l.grantTime = time.Now()
 	switch {
 	case len(l.sharers) > 0 && l.sharedMode != mode:
+		owner.keys, owner.upgrades = append(owner.keys, l.key), append(owner.upgrades, upgrade{len(owner.keys), l.sharedMode})
 		l.holder, l.sharers, l.keyIndex = owner, nil, -1
 		l.outdatedSequence = t.changes.getOutdatedSequence(l.key, ModeExclusive)
 	case mode.isShared():

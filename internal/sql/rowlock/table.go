@@ -37,6 +37,9 @@ type Key uint64
 // TableMask selects the bits of a Key that depend only on the table.
 const TableMask Key = 0x3ff << 54
 
+// noKey is the key of no lock, except by a collision.
+const noKey Key = 0
+
 // Owner is a transaction or a request. The zero value holds nothing. Table.mutex guards the unexported fields.
 type Owner struct {
 	// Timeout, if positive, limits the whole wait for each lock, in place of the timeout of the Table.
@@ -48,8 +51,10 @@ type Owner struct {
 	// IsRelocking is set while a transaction takes the locks that it had under an earlier leader.
 	IsRelocking bool
 	// keys lists the locks that were granted, including revoked ones.
-	keys    []Key
-	waiting *waiter
+	keys []Key
+	// upgrades lists the elements of keys that have made a shared lock exclusive.
+	upgrades []upgrade
+	waiting  *waiter
 	// searchNumber is Table.searchCount at the last search for a deadlock that has visited the owner.
 	searchNumber uint64
 	// requestNumber orders the latest requests of all owners. That request has added the keys from firstRequestedIndex on.
@@ -59,6 +64,11 @@ type Owner struct {
 	hasYieldedLock bool
 	// priorityDelay is how long the running request has waited for a priority. It counts towards its first wait for a lock.
 	priorityDelay time.Duration
+}
+
+type upgrade struct {
+	keyIndex   int
+	sharedMode Mode
 }
 
 // Table holds the locks of one database, and knows which rows have changed recently. It is safe for
@@ -109,7 +119,7 @@ func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.releaseLocked(owner, 0, outdatedSequence)
-	owner.keys = nil
+	owner.keys, owner.upgrades = nil, nil
 }
 
 // CountWaiters returns the number of requests that wait for a holder. It visits every lock.
@@ -129,10 +139,18 @@ func (t *Table) CountGrants(owner *Owner) int {
 	return len(owner.keys)
 }
 
-// ReleaseLaterGrants releases the locks that owner has received since CountGrants. An upgraded lock stays exclusive.
+// ReleaseLaterGrants releases the locks that owner has received since CountGrants. A lock that it has upgraded since is shared again.
 func (t *Table) ReleaseLaterGrants(owner *Owner, grantCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for last := len(owner.upgrades) - 1; last >= 0 && owner.upgrades[last].keyIndex >= grantCount; last-- {
+		undone := owner.upgrades[last]
+		if held := t.locks[owner.keys[undone.keyIndex]]; held != nil && held.holder == owner {
+			held.holder, held.sharers, held.sharedMode = nil, []*Owner{owner}, undone.sharedMode
+			t.grantWaitersLocked(held)
+		}
+		owner.keys[undone.keyIndex], owner.upgrades = noKey, owner.upgrades[:last]
+	}
 	t.releaseLocked(owner, grantCount, 0)
 	owner.keys = owner.keys[:grantCount]
 }
@@ -193,7 +211,7 @@ func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence 
 	}
 	if changes.filter != nil {
 		if isPaused && len(changes.Keys) == 0 { // The wait for any key lasts until the end of the pause.
-			changes.Keys = append(changes.Keys, 0)
+			changes.Keys = append(changes.Keys, noKey)
 		}
 		for key, held := range t.locks {
 			if held.excludesWrite(owner, ModeCommutative) && changes.matchesFilter(key) {

@@ -70,10 +70,13 @@ func (c *postgresConnection) EndSchemaChange(hasNewCatalog bool) error {
 
 // RunStep implements engine.Connection.
 func (c *postgresConnection) RunStep(sql string, parameters []query.Value, results query.ResultWriter) (changedRowCount int64, err error) {
-	if analysis := &c.source.Analysis; analysis.ChangesSchema && analysis.Verb != query.VerbAlter { // The steps of ALTER belong to functions.
-		return c.session.runFillStep(c.source, func() (int64, error) { return c.runStep(sql, parameters, results) })
+	runStep := func() (int64, error) {
+		return c.session.hashStep(func() (int64, error) { return c.runStep(sql, parameters, results) })
 	}
-	return c.runStep(sql, parameters, results)
+	if analysis := &c.source.Analysis; analysis.ChangesSchema && analysis.Verb != query.VerbAlter { // The steps of ALTER belong to functions.
+		return c.session.runFillStep(c.source, runStep)
+	}
+	return runStep()
 }
 
 func (c *postgresConnection) runStep(sql string, parameters []query.Value, results query.ResultWriter) (changedRowCount int64, err error) {

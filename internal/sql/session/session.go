@@ -111,6 +111,7 @@ type Session struct {
 	lastRunTraits Traits
 	locks         lockCollection
 	changeLog     *rowchange.Log
+	hashLog       *rowchange.Log
 	application   rowApplication
 	// statementRows holds the rows that the running statement must lock.
 	statementRows []rowlock.Key

@@ -38,6 +38,9 @@ func (s *Session) runFillStep(source *query.Statement, runStep func() (int64, er
 	fill := &s.locks.fill
 	if fill.firstPrivateStorage != 0 && fill.firstPrivateStorage == s.GetFirstPrivateStorage() {
 		s.application.isPostgres = true
+		if s.hashLog != nil { // These are the rows of the first run.
+			s.hashLog.IsHashing = true
+		}
 		return s.applyAllChanges(source, fill.changes)
 	}
 	if fill.stepCount++; !s.isLoggingChanges() || fill.stepCount > 1 {

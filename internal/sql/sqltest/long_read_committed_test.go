@@ -303,3 +303,32 @@ func TestDeletionOfManyParentsLeavesNoOrphan(t *testing.T) {
 	commitResult := run.runStatement(transaction, "COMMIT")
 	requireEqual(t, getResult()+", "+commitResult, "error 23503, "+formatOutcome("", 0, nil))
 }
+
+func TestRepeatedStatementNeverStoresOtherValues(t *testing.T) {
+	t.Parallel()
+	const newTable = "CREATE TABLE other (id integer)"
+	for _, test := range []struct{ sql, concurrentSQL, table string }{
+		{"INSERT INTO child SELECT 5, amount FROM source", "SELECT 1", "child"},
+		{"DO 'BEGIN CREATE TABLE copy (amount integer); INSERT INTO copy SELECT amount FROM source; END'", "SELECT 1", "copy"},
+		{"CREATE TABLE copy AS SELECT * FROM source", newTable, "copy"},
+	} {
+		for _, amount := range []int{10, 99} {
+			run, transaction := newShop(t, "CREATE TABLE source AS SELECT 10 AS amount", "CREATE TABLE parent (id integer PRIMARY KEY)",
+				"CREATE TABLE child (parent integer REFERENCES parent DEFERRABLE INITIALLY DEFERRED, amount integer)")
+			run.mustRun(transaction, test.sql, "INSERT INTO parent VALUES (5)")
+			run.mustRun(nil, fmt.Sprint("UPDATE source SET amount = ", amount), test.concurrentSQL)
+			if result := run.runStatement(transaction, "COMMIT"); result != "error 40001" || amount == 10 {
+				run.requireValue(nil, "SELECT amount FROM "+test.table, 10)
+			}
+		}
+	}
+}
+
+func TestRollbackToASavepointUndoesTheUpgradeOfALock(t *testing.T) {
+	t.Parallel()
+	run, holder := newShop(t, "CREATE TABLE job AS SELECT generate_series(1, 2) AS id")
+	run.mustRun(holder, "SELECT 1 FROM job WHERE id = 1 FOR SHARE", "SAVEPOINT a", "DELETE FROM job WHERE id = 1", "LOCK TABLE job", "ROLLBACK TO a")
+	other := new(run.node.beginReadCommitted())
+	run.requireValue(other, "SELECT id FROM job WHERE id = 1 FOR SHARE NOWAIT", 1)
+	requireEqual(t, run.runStatement(other, "SELECT id FROM job WHERE id = 1 FOR UPDATE NOWAIT"), lockNotAvailable)
+}

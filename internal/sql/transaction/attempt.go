@@ -125,6 +125,7 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 		s.ChangeLog().MarkIncomplete()
 	}
 	s.ChangeLog().SetSpool(lazySpool{t})
+	s.ChangeLog().IsHashing = !statement.IsPostgres()
 	r.results.reset(t, results)
 	connection.digester.StartStatement(&r.results, 0)
 	s.StartTracking()

@@ -53,6 +53,9 @@ func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool
 	case observed.Repetition != writer.RepeatIncrement:
 		observed.Changes = slices.Clone(changes)
 	}
+	if observed.Repetition == writer.RepeatUnderLocks && s.GetReads().Shape&sqlite.ShapeReadsOtherRows != 0 && isComplete {
+		observed.RowHash = s.ChangeLog().ContentHash | 1
+	}
 }
 
 // escalateLocks makes observed lock its tables exclusively. It reports whether the locks also keep all foreign keys valid.

@@ -51,7 +51,7 @@ func appendObservation(buffer []byte, observed *writer.Observation, isolation se
 	buffer = codec.AppendInt(codec.AppendUint(buffer, uint64(observed.Repetition)), int64(observed.Ordinal))
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, counters.LastInsertID), counters.Changes), counters.TotalChanges)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, counters.HasLastInsertID), counters.HasChanges)
-	buffer = codec.AppendUint(buffer, uint64(observed.FirstPrivateStorage))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(observed.FirstPrivateStorage)), observed.RowHash)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, observed.Changes), uint64(len(observed.Locks)))
 	for _, request := range observed.Locks {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(request.Key)), uint64(slices.Index(loggedModes[:], request.Mode)))
@@ -70,7 +70,7 @@ func readRepetition(reader *codec.Reader, observed *writer.Observation) {
 	observed.Counters = sqlite.Counters{
 		LastInsertID: reader.ReadInt(), Changes: reader.ReadInt(), TotalChanges: reader.ReadInt(), HasLastInsertID: reader.ReadBool(), HasChanges: reader.ReadBool(),
 	}
-	observed.FirstPrivateStorage, observed.Changes = uint32(reader.ReadUint()), reader.ReadBytes()
+	observed.FirstPrivateStorage, observed.RowHash, observed.Changes = uint32(reader.ReadUint()), reader.ReadUint(), reader.ReadBytes()
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		if key, mode := reader.ReadUint(), reader.ReadUint(); mode < uint64(len(loggedModes)) {
 			observed.Locks = append(observed.Locks, rowlock.Request{Key: rowlock.Key(key), Mode: loggedModes[mode]})

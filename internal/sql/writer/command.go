@@ -58,6 +58,8 @@ type Observation struct {
 	// FirstPrivateStorage, unless it is 0, lets RepeatUnderLocks apply Changes while the tables that the transaction has
 	// created have the same names. It is session.Session.GetFirstPrivateStorage.
 	FirstPrivateStorage uint32
+	// RowHash, unless it is 0, is the rowchange.Log.ContentHash that the repetition of a statement must have, with its lowest bit set.
+	RowHash uint64
 	// IsOmitted marks a statement that a replay skips, because it was rolled back or its savepoint is gone. It is derived
 	// from the later statements, and is not part of an exported log.
 	IsOmitted bool

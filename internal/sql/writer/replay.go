@@ -114,11 +114,15 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		d.StartStatement(nil, observed.RowLimit)
 		var outcome query.Outcome
 		var err error
+		if observed.RowHash != 0 {
+			connection.StartRowHash(statement)
+		}
 		if fillsTable {
 			outcome, err = connection.RunWithFilledRows(statement, &environment, d, observed.Changes, observed.FirstPrivateStorage)
 		} else {
 			outcome, err = connection.Run(statement, &environment, d)
 		}
+		hasOtherRows := observed.RowHash != 0 && connection.EndRowHash()|1 != observed.RowHash
 		if err == nil {
 			d.HashOutcome(outcome)
 		} else if !errors.Is(err, errRowLimit) {
@@ -129,7 +133,7 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		}
 		hasSeenRowid := observed.LastInsertID != 0 || command.ReportsLastInsertID && statement.HasCounters && observed.RowLimit == 0
 		hasOtherRowid := hasSeenRowid && outcome.LastInsertID != observed.LastInsertID
-		if d.digest != observed.Digest || hasOtherRowid || !connection.InTransaction() {
+		if d.digest != observed.Digest || hasOtherRowid || hasOtherRows || !connection.InTransaction() {
 			return query.NewError(query.ClassConflict,
 				"could not serialize access: a concurrent write changed the result of statement %d of the transaction", index+1)
 		}
