@@ -52,6 +52,11 @@ func (c *schemaChange) findIndexTargets(sql string) (targets []indexTarget, err 
 		selection = fmt.Sprintf(`SELECT name, sql, '', %s FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = %s COLLATE NOCASE
 			AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE %t AND type = 'index' AND name = %s COLLATE NOCASE)`,
 			syntax.QuoteString(sql), syntax.QuoteString(parsed.Table.Unquote()), c.hasOneStatement(), syntax.QuoteString(parsed.Name.Unquote()))
+	case *syntax.CreateTable:
+		c.lastCreateSQL = sql
+		return nil, nil
+	case *syntax.Insert: // Only the statements of a PostgreSQL database list one among their definitions.
+		return c.findRewriteTarget(sql, parsed, c.lastCreateSQL)
 	case *syntax.Maintenance:
 		if !parsed.Keyword.Is("REINDEX") {
 			return nil, nil
@@ -72,7 +77,9 @@ func (c *schemaChange) findIndexTargets(sql string) (targets []indexTarget, err 
 			return nil // The name of a collation takes precedence.
 		}
 		return connection.Session.ForEachRow(selection, func(row []query.Value) error {
-			targets = append(targets, indexTarget{staged.Definition{Name: getText(row[0]), SQL: getText(row[1])}, staged.Definition{Name: getText(row[2]), SQL: getText(row[3])}})
+			targets = append(targets, indexTarget{
+				table: staged.Definition{Name: getText(row[0]), SQL: getText(row[1])}, index: staged.Definition{Name: getText(row[2]), SQL: getText(row[3])},
+			})
 			return nil
 		})
 	})
@@ -93,6 +100,12 @@ func (b *indexBuild) isCurrent(connection *session.Session) (isCurrent bool, _ e
 
 // adoptIndexes is the substitute for CREATE INDEX if isNew is set, and otherwise for REINDEX.
 func (c *schemaChange) adoptIndexes(connection *session.Session, builds []*indexBuild, isNew bool) (isDone bool, err error) {
+	if builds[0].index.isRewrite {
+		if builds[0].failure != nil {
+			return false, errUnsupported
+		}
+		return builds[0].adoptRewrite(connection)
+	}
 	for _, build := range builds {
 		if isCurrent, err := build.isCurrent(connection); !isCurrent || err != nil {
 			return false, err

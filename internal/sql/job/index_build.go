@@ -29,7 +29,11 @@ type indexBuild struct {
 }
 
 // indexTarget is an index with its table. A new index has no name, and the client's statement as its SQL.
-type indexTarget struct{ table, index staged.Definition }
+type indexTarget struct {
+	table, index staged.Definition
+	// rewrite, if set, replaces index.
+	rewrite *tableRewrite
+}
 
 // run builds the b-tree, apart from the changes in the log. The caller must close b even after an error.
 func (b *indexBuild) run(target indexTarget) (err error) {
@@ -39,6 +43,9 @@ func (b *indexBuild) run(target indexTarget) (err error) {
 	}
 	if err := b.runSchemaStep(b.claimSet); err != nil {
 		return err
+	}
+	if b.index.isRewrite {
+		return b.recordFailure(b.treeBuild.run())
 	}
 	if b.finder, err = b.newEntryFinder(b.table, b.index); err != nil {
 		return err
@@ -55,7 +62,12 @@ func (b *indexBuild) defineTarget(target indexTarget) (err error) {
 	if reader.schema.objects[target.table.Name].SQLHash != xxh3.HashString(target.table.SQL) {
 		return errConflict
 	}
-	if b.index, err = b.defineIndex(&reader.file.Header, target.table, target.index); err != nil {
+	if target.rewrite != nil {
+		b.index, err = b.defineRewrite(&reader.file.Header, target.table, target.rewrite)
+	} else {
+		b.index, err = b.defineIndex(&reader.file.Header, target.table, target.index)
+	}
+	if err != nil {
 		return err
 	}
 	b.table, err = b.newScratchTable(reader.file, reader.schema.objects, target.table, target.table.Name)
@@ -64,7 +76,7 @@ func (b *indexBuild) defineTarget(target indexTarget) (err error) {
 
 // claimSet continues the set of an earlier attempt at the same index, or creates one.
 func (b *indexBuild) claimSet(head *writer.Head) error {
-	sets, identity := b.epoch.getStagedSets(), xxh3.Hash(staged.Encode([]any{b.index.table.sql, b.index.Definition, b.table.source}))
+	sets, identity := b.epoch.getStagedSets(), xxh3.Hash(staged.Encode([]any{b.index.table.sql, b.index.Definition, b.index.selection, b.table.source}))
 	for _, set := range sets.sets {
 		if set.record.Identity == identity && set.record.IsResumable && set.capture != nil && !set.isOwned {
 			set.isOwned, b.set, b.progress, b.logPosition = true, set, set.record.Builds[0], set.record.LogPosition
@@ -75,7 +87,12 @@ func (b *indexBuild) claimSet(head *writer.Head) error {
 		IsResumable: b.manager.CanResumeBuilds != nil && b.manager.CanResumeBuilds(), Identity: identity, Builds: make([]buildProgress, 1),
 		LoggedTable: b.index.table.name, LoggedObject: b.table.source, LoggedColumns: b.index.listCapturedColumns(),
 	}}
-	sql := staged.FormatCreateTable(set.id, staged.RoleLog, 1) + staged.FormatCreateTable(set.id, staged.RoleRuns, 1) + staged.FormatCreateIndex(set.id, 0)
+	sql := staged.FormatCreateTable(set.id, staged.RoleLog, 1) + staged.FormatCreateTable(set.id, staged.RoleRuns, 1)
+	if b.index.isRewrite {
+		sql += staged.FormatCreateTable(set.id, staged.RoleRows, 1)
+	} else {
+		sql += staged.FormatCreateIndex(set.id, 0)
+	}
 	if err := b.manager.createSet(b.epoch, head, set, sql); err != nil {
 		return err
 	}

@@ -53,11 +53,17 @@ func (b *indexBuild) countPendingChanges(head *writer.Head) (changeCount int, _ 
 		b.logEnd, _, err = log.ReadLast()
 		return err
 	})
+	if b.index.isRewrite && b.logEnd > 0 {
+		return 0, errUnsupported
+	}
 	return int(b.logEnd - b.logPosition), err
 }
 
 // catchUp applies the log up to b.logEnd. It runs inside the step of head, or in steps of its own if that is nil.
 func (b *indexBuild) catchUp(head *writer.Head) error {
+	if b.logPosition == b.logEnd {
+		return nil
+	}
 	defer b.finder.detach()
 	startPosition := b.logPosition
 	for b.failure == nil && b.logPosition < b.logEnd {

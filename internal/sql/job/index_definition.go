@@ -32,6 +32,8 @@ type indexDefinition struct {
 	selection, source, condition string
 	// isPlain says that every row has an entry, which consists of stored columns.
 	isPlain bool
+	// isRewrite marks the result of defineRewrite, which has no fieldColumns.
+	isRewrite bool
 }
 
 // defineIndex has SQLite check an index of table in a scratch schema. A new index needs no name, and that of a

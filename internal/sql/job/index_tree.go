@@ -201,11 +201,14 @@ func (b *treeBuild) readLastEntry(reader *versionReader) ([]byte, error) {
 	if err := reader.attachLatest(); err != nil {
 		return nil, err
 	}
-	tree, err := reader.schema.findTree(reader.file, b.set.id, staged.GetIndexRole(b.position))
+	tree, err := reader.schema.findTree(reader.file, b.set.id, b.getTreeRole())
 	if err != nil {
 		return nil, err
 	}
-	_, entry, err := tree.ReadLast()
+	rowid, entry, err := tree.ReadLast()
+	if b.index.isRewrite && entry != nil {
+		entry = btree.AppendRecord(nil, []query.Value{query.NewInteger(rowid)})
+	}
 	return entry, err
 }
 
@@ -232,6 +235,15 @@ func (b *treeBuild) mergeRuns(reader *versionReader, runs []sorter.Run, entryCou
 		if err := batch.fill(b.pipeline.getStepBytes()); err != nil {
 			return err
 		}
+		if b.index.isRewrite {
+			// A resumed merge also skips a duplicate of the last appended key.
+			if batch.hasEnded && int(b.progress.MergedCount)+len(batch.entries) != entryCount {
+				return errUnsupported
+			}
+			if err := batch.rows.splitEntries(batch.entries); err != nil {
+				return err
+			}
+		}
 		if err := b.checkDuplicate(batch.firstDuplicate); err != nil {
 			return err
 		}
@@ -243,9 +255,13 @@ func (b *treeBuild) mergeRuns(reader *versionReader, runs []sorter.Run, entryCou
 }
 
 func (b *treeBuild) appendBatch(head *writer.Head, sets *stagedSets, batch *entryBatch) error {
-	err := sets.appendRecords(head, b.set, staged.GetIndexRole(b.position), func(appender *btree.Appender) (err error) {
+	err := sets.appendRecords(head, b.set, b.getTreeRole(), func(appender *btree.Appender) (err error) {
 		for index := 0; index < len(batch.entries) && err == nil; index++ {
-			err = appender.Append(0, batch.entries[index])
+			var rowid int64
+			if b.index.isRewrite {
+				rowid = batch.rows.rowids[index]
+			}
+			err = appender.Append(rowid, batch.entries[index])
 		}
 		return err
 	})
@@ -286,6 +302,7 @@ type entryBatch struct {
 	isSkipping, hasEnded bool
 
 	entries [][]byte
+	rows    rowSplitter
 	// An entry that duplicates the one before is omitted, and its row is logged as changed.
 	firstDuplicate [][]byte
 	omittedKeys    []byte
@@ -307,6 +324,9 @@ func (b *entryBatch) fill(maxBytes int) error {
 		if b.lastEntry == nil || !b.index.areDuplicates(entry, b.lastEntry) {
 			b.entries, b.lastEntry = append(b.entries, entry), entry
 			continue
+		}
+		if b.index.isRewrite { // A long write reports the duplicate.
+			return errUnsupported
 		}
 		if b.omittedCount++; b.firstDuplicate == nil {
 			b.firstDuplicate = [][]byte{b.lastEntry, entry}

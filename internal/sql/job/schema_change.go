@@ -35,6 +35,8 @@ type schemaChange struct {
 	// The next two maps are keyed by the text of a statement.
 	buildsBySQL     map[string][]*indexBuild
 	statisticsBySQL map[string]string
+	// lastCreateSQL is the last CREATE TABLE among the prepared statements.
+	lastCreateSQL string
 	// analyzedCookie is the schema cookie to which the statistics apply.
 	analyzedCookie int64
 	// detachedRoots holds the b-trees that the substitutes have removed from the schema.
