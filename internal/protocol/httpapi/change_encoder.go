@@ -117,7 +117,7 @@ func (e *changeEncoder) appendRow(key string, table *change.Table, values []quer
 func (e *changeEncoder) appendValue(column *change.Column, value query.Value) (err error) {
 	declaredType := ""
 	if column.TypeOID != 0 {
-		valueType := types.FindByOID(types.OID(column.ValueTypeOID))
+		valueType := types.FindByOID(column.ValueTypeOID)
 		if value, e.text, err = convertPostgresValue(&e.formats, e.text[:0], valueType, value); valueType == types.Bool {
 			declaredType = types.Bool.SQLName
 		}

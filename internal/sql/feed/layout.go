@@ -131,7 +131,7 @@ func hasRealAffinity(declaredType string) bool {
 	containsAny := func(parts ...string) bool {
 		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(name, part) })
 	}
-	return !containsAny("INT", "CHAR", "CLOB", "TEXT", "BLOB") && containsAny("REAL", "FLOA", "DOUB")
+	return !containsAny("INT", "CHAR", "CLOB", "TEXT", "BLOB") && containsAny("REAL", "FLOA", "DOUB") //nolint:misspell // SQLite's rule has this prefix.
 }
 
 // computeFill asks SQLite what it reads for a column that a record lacks, because that is not what an INSERT would store: a TEXT column

@@ -63,7 +63,7 @@ func (l *schemaLoader) addPostgresTables(databaseName string) error {
 			return fmt.Errorf("table %s has the storage %s, which sqlite_schema lacks", relation.Name, relation.GetSource())
 		}
 		added, err := l.newTable(change.Table{
-			Database: databaseName, Schema: database.FindSchemaByOID(relation.Schema).Name, OID: uint32(relation.OID), Name: relation.Name,
+			Database: databaseName, Schema: database.FindSchemaByOID(relation.Schema).Name, OID: relation.OID, Name: relation.Name,
 			HasFullIdentity: relation.HasFullIdentity, Publications: listPublications(database, relation),
 		}, stored)
 		if err != nil {
@@ -101,8 +101,8 @@ func (t *table) addPostgresColumns(database *catalog.Database, relation *catalog
 	for index, column := range columns {
 		dataType := database.GetType(column.Type)
 		added := change.Column{
-			Name: column.Name, Number: column.Number, Type: dataType.FormatName(types.Modifier(column.Modifier)), TypeOID: uint32(column.Type),
-			Modifier: column.Modifier, ValueTypeOID: uint32(dataType.GetBase().OID), IsKey: key != nil && slices.Contains(key.Columns, column.Number),
+			Name: column.Name, Number: column.Number, Type: dataType.FormatName(types.Modifier(column.Modifier)), TypeOID: column.Type,
+			Modifier: column.Modifier, ValueTypeOID: dataType.GetBase().OID, IsKey: key != nil && slices.Contains(key.Columns, column.Number),
 		}
 		if dataType.OID >= catalog.FirstUserOID {
 			added.TypeSchema, added.TypeName = database.FindSchemaByOID(database.GetTypeSchema(dataType.OID)).Name, dataType.Name

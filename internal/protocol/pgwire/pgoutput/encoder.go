@@ -202,7 +202,7 @@ func (e *Encoder) appendTuple(marker byte, table *change.Table, values []query.V
 
 func (e *Encoder) appendValue(column *change.Column, value query.Value) (err error) {
 	start, buffer, isBinary := len(e.buffer), append(e.buffer, "t\x00\x00\x00\x00"...), e.IsBinary
-	if valueType := types.FindByOID(types.OID(column.ValueTypeOID)); valueType != nil && isBinary {
+	if valueType := types.FindByOID(column.ValueTypeOID); valueType != nil && isBinary {
 		buffer, err = valueType.AppendBinary(&e.Formats, buffer, value)
 	} else if valueType != nil {
 		buffer, err = valueType.AppendText(&e.Formats, buffer, value)
