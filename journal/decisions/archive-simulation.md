@@ -25,11 +25,16 @@ The final state must be restorable. Each other target must be refused, or give a
 | Exact, before the fix below | 500 | 12 | 76% |
 | Exact | 500 | 0 | 77% |
 | Up to 2 s wrong | 300 | 0 | 73% |
-| 30 h wrong in two of five leaders | 300 | 13 | 58% |
+| 30 h wrong in two of five leaders, before the second fix | 300 | 13 | 58% |
+| 30 h wrong in two of five leaders | 300 | 7 | 59% |
 
 - **Fixed.** After a rollback past archived writes, the new history bridged from an older one that was still a prefix. A time after the end of the abandoned history then restored a state without its writes. It now needs `--history`.
-- **Open.** A history that begins under a clock that is far behind dates its first checkpoint before the writes in it. Once the clock is right, it covers times that precede those writes, and restores them too.
-  Most of the 13 traces have that shape; they were not all analyzed. Commit times that never decrease would remove it. They need a bound from the voters' clocks, or one clock that is ahead pins all later times.
+- **Fixed.** A history that begins under a clock that is far behind dates its first checkpoint before the writes in it. Once the clock was right, it restored that checkpoint for any time in the skipped period.
+  Such a time is now refused, and the search for a reversal of the stamps includes the bridge.
+- **Open.** The remaining seeds combine a wrong clock with a rollback or a recovery. They were not analyzed one by one.
+
+Commit times that never decrease are not a fix by themselves. Under a clock that is behind, every write would get the last correct time, and a restore of the next millisecond would silently include them all. Today the reversal
+is the evidence that makes it refuse. A clamped time therefore needs a mark, and a bound from the voters' clocks in both directions.
 
 ## Wrong guesses
 

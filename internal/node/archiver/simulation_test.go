@@ -178,7 +178,7 @@ func (s *simulation) checkRestores() (restoredCount int, _ error) {
 			if restoredCount++; !s.isExactAt(page, instant) && !slices.ContainsFunc(s.clockErrors, func(offset time.Duration) bool {
 				return s.wasCurrentAt(page, instant.Add(-offset))
 			}) {
-				return 0, fmt.Errorf("%s, near index %d, restores %s:%s", archive.FormatTime(instant), entry.Index, s.describePage(page), s.trace)
+				return restoredCount, fmt.Errorf("%s, near index %d, restores %s:%s", archive.FormatTime(instant), entry.Index, s.describePage(page), s.trace)
 			}
 		}
 	}
@@ -215,13 +215,20 @@ func runSimulation(t *testing.T, seed uint64, clockErrors []time.Duration) (rest
 	return s.checkRestores()
 }
 
-// runSeeds returns the first inexact restore of a time. Any other violation fails the test.
-func runSeeds(t *testing.T, seedCount uint64, clockErrors ...time.Duration) (violation error) {
+func listSeeds() (seeds []uint64) {
+	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+// runSeeds returns an inexact restore of a time. Any other violation fails the test.
+func runSeeds(t *testing.T, seeds []uint64, clockErrors ...time.Duration) (violation error) {
 	// The shared compressors create their channels at their first use, which must be outside synctest.
 	_, err := readLastEntry(t.Context(), newHistoryFixture(t).history)
 	require.NoError(t, err)
 	totalCount := 0
-	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				restoredCount, err := runSimulation(t, seed, clockErrors)
@@ -231,23 +238,29 @@ func runSeeds(t *testing.T, seedCount uint64, clockErrors ...time.Duration) (vio
 			})
 		})
 	}
-	if t.Logf("%d of at most %d targets were restored", totalCount, 40*seedCount); totalCount == 0 {
+	if t.Logf("%d of at most %d targets were restored", totalCount, 40*len(seeds)); totalCount == 0 {
 		t.Error("every restore was refused")
 	}
 	return violation
 }
 
 func TestRestoreIsExactOrRefused(t *testing.T) {
-	require.NoError(t, runSeeds(t, *seedCount, 0))
+	require.NoError(t, runSeeds(t, listSeeds(), 0))
 }
 
 func TestRestoreIsWithinTheSkewOfTheClocksOrRefused(t *testing.T) {
-	require.NoError(t, runSeeds(t, *seedCount, 0, 0, -2*time.Second, 2*time.Second))
+	require.NoError(t, runSeeds(t, listSeeds(), 0, 0, -2*time.Second, 2*time.Second))
+}
+
+var wrongClockErrors = []time.Duration{0, 0, 0, -30 * time.Hour, 30 * time.Hour}
+
+func TestTimeBeforeAColdStartUnderAWrongClockIsExactOrRefused(t *testing.T) {
+	require.NoError(t, runSeeds(t, []uint64{31, 66, 76, 98, 107, 112}, wrongClockErrors...))
 }
 
 // journal/decisions/archive-simulation.md describes the bug.
-func TestKnownBugHistoryThatBeginsUnderAWrongClockRestoresAnotherTime(t *testing.T) {
-	if runSeeds(t, 300, 0, 0, 0, -30*time.Hour, 30*time.Hour) == nil {
-		t.Error("every restore is exact, so make this a regular test")
+func TestKnownBugRepeatedWrongClocksRestoreAnotherTime(t *testing.T) {
+	if runSeeds(t, []uint64{88, 115, 123, 143, 152, 215, 269}, wrongClockErrors...) == nil {
+		t.Error("every restore is exact, so make this a regular test of all seeds")
 	}
 }

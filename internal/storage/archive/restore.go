@@ -36,6 +36,9 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 	if err := c.checkLaterHistories(ctx, target); err != nil {
 		return Position{}, err
 	}
+	if !target.Time.IsZero() && c.hasSkippedTime(target.Time) {
+		return Position{}, fmt.Errorf("the leader's clock was far behind, and was set forward past %s; use --index", target)
+	}
 	source := c.findCheckpointSource(target)
 	candidates := source.listUsableCheckpoints(target)
 	var segments []Segment
@@ -45,7 +48,7 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 		if segments, err = c.listSegmentsSince(ctx, source.History, 0); err != nil {
 			return Position{}, err
 		}
-		excludedIndex, err := c.findFirstExcludedIndex(ctx, segments, target)
+		excludedIndex, err := c.findFirstExcludedIndex(ctx, slices.Concat(source.bridge, segments), target)
 		if err != nil {
 			return Position{}, err
 		}
