@@ -44,7 +44,7 @@ type Call struct {
 	buffer []byte
 	// ranges holds space for the operands of an operator on ranges.
 	ranges [2][]types.Range
-	// uuidCount counts the calls of uuidv7 since StartStatement.
+	// uuidCount counts the UUIDs with a time since StartStatement.
 	uuidCount uint64
 	// These arguments are usually the same in every row.
 	lastZone           lastArgument[offsetRule]

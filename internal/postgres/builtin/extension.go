@@ -79,6 +79,7 @@ func (t *table) addExtensionFunctions() {
 		t.functionsByOID[f.OID], t.functionsByName[key] = f, append(t.functionsByName[key], f)
 	}
 	t.addScalar("uuid-ossp.uuid_generate_v4 pgcrypto.gen_random_uuid", t.matchFunctions("gen_random_uuid")[0].Scalar)
+	t.addScalar("uuid-ossp.uuid_generate_v1 uuid-ossp.uuid_generate_v1mc", drawGregorianUUID)
 	const namespaceSuffix = "-9dad-11d1-80b4-00c04fd430c8"
 	for name, text := range map[string]string{
 		"nil": strings.Repeat("0", 32), "ns_dns": "6ba7b810" + namespaceSuffix, "ns_url": "6ba7b811" + namespaceSuffix,

@@ -92,6 +92,15 @@ func drawTimeOrderedUUID(c *Call, a []Value) (_ Value, err error) {
 	return query.NewBlob(uuid), nil
 }
 
+// drawGregorianUUID returns a UUID of version 1. Its clock sequence is random, and so is its node, a multicast address.
+func drawGregorianUUID(c *Call, _ []Value) (Value, error) {
+	uuid, ticks := c.drawUUID(1), uint64(c.StatementTime-datetime.MakeDate(1582, 10, 15)*datetime.Day)*10+c.uuidCount
+	binary.BigEndian.PutUint64(uuid, ticks<<32|ticks>>32&0xffff<<16|1<<12|ticks>>48)
+	uuid[10] |= 3
+	c.uuidCount++
+	return query.NewBlob(uuid), nil
+}
+
 // drawNumber returns a number between two bounds, with the greater of their scales.
 func drawNumber(c *Call, a []Value) (Value, error) {
 	low, high := types.GetNumeric(a[0]), types.GetNumeric(a[1])

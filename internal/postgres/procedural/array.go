@@ -2,9 +2,11 @@ package procedural
 
 import (
 	"cmp"
+	"slices"
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -76,6 +78,8 @@ func runElementAssignment(f *frame, s *assignment, target place) (err error) {
 	arrayType := f.variables.getAssignedType(target)
 	if base := arrayType.Type.GetBase(); base.Element == nil && base != types.JSONB && base != types.Hstore {
 		return query.NewSQLError(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", base)
+	} else if base == types.JSONB {
+		return runJSONAssignment(f, s, target)
 	} else if arrayType.Type.Element == nil {
 		return query.NewSQLError(sqlstate.FeatureNotSupported, "an assignment to an element of type %s is not supported in PL/pgSQL", arrayType.Type)
 	}
@@ -90,4 +94,32 @@ func runElementAssignment(f *frame, s *assignment, target place) (err error) {
 		return err
 	}
 	return f.changeArray(target, element, subscripts)
+}
+
+func runJSONAssignment(f *frame, s *assignment, target place) (err error) {
+	arguments := make([]query.Value, 2, 2+len(s.subscripts))
+	for _, subscript := range s.subscripts {
+		key, keyType, err := f.evaluate(subscript, ir.Typed{})
+		switch subscriptType := keyType.Type; {
+		case err != nil:
+			return err
+		case !overload.CanCoerce(subscriptType, types.Text) && !overload.CanCoerce(subscriptType, types.Int4):
+			return query.NewSQLError(sqlstate.DatatypeMismatch, "subscript type %s is not supported", subscriptType)
+		case !slices.Contains([]*types.Type{types.Text, types.Varchar, types.Name, types.Int2, types.Int4}, subscriptType.GetBase()):
+			return query.NewSQLError(sqlstate.FeatureNotSupported, "a subscript of type %s is not supported in PL/pgSQL", subscriptType)
+		}
+		arguments = append(arguments, key)
+	}
+	if arguments[1], _, err = f.evaluate(s.value, ir.NewTyped(types.JSONB)); err != nil {
+		return err
+	}
+	arguments[0] = f.variables.getValue(target)
+	document, err := builtin.SetJSONItem.Evaluate(&builtin.Call{Environment: f.runner.Host.GetEnvironment()}, arguments)
+	if err == nil {
+		document, err = f.runner.getValues().ConvertToDomain(f.variables.getAssignedType(target).Type, document)
+	}
+	if err = cmp.Or(err, f.reserveMemory(len(document.Bytes()))); err != nil {
+		return err
+	}
+	return f.variables.setValue(f.runner.getValues(), target, document)
 }

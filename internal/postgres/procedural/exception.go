@@ -32,7 +32,7 @@ func matchesError(code string, failure *query.Error) bool {
 func runProtected(f *frame, b *block) (transfer, error) {
 	r, queueLength := f.runner, len(f.runner.queue)
 	r.protectedCount++
-	restoreEffects := r.Host.SaveEffects()
+	restoreEffects, restoreSettings := r.Host.SaveEffects(), r.Host.SaveSettings()
 	t, err := runStatements(f, b.body)
 	if err != nil {
 		restoreEffects()
@@ -51,6 +51,9 @@ func runProtected(f *frame, b *block) (transfer, error) {
 		}
 	}
 	if index < 0 {
+		return t, err
+	}
+	if err := restoreSettings(); err != nil {
 		return t, err
 	}
 	r.truncateQueue(queueLength)

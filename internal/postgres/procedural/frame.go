@@ -69,6 +69,19 @@ func (f *frame) declareParameters(arguments []query.Value) {
 	}
 }
 
+// runOuterBlock refuses a change of the search path that the function's own would hide.
+func (f *frame) runOuterBlock() (transfer, error) {
+	if f.routine.SearchPath == nil {
+		return runBlock(f, &f.routine.block)
+	}
+	searchPath := f.runner.Host.GetChangedSetting("search_path")
+	t, err := runBlock(f, &f.routine.block)
+	if err == nil && f.runner.Host.GetChangedSetting("search_path") != searchPath {
+		err = query.NewSQLError(sqlstate.FeatureNotSupported, "changing search_path in a function with SET search_path is not supported")
+	}
+	return t, err
+}
+
 func (f *frame) runBody() error {
 	r := f.runner
 	if r.callDepth >= maxCallDepth || r.nestedDepth > maxNestedCallDepth {
@@ -89,7 +102,7 @@ func (f *frame) runBody() error {
 		defer func() { r.TriggerDepth-- }()
 	}
 	r.callDepth++
-	transfer, err := runBlock(f, &f.routine.block)
+	transfer, err := f.runOuterBlock()
 	r.callDepth--
 	defer f.memory.Release()
 	switch {

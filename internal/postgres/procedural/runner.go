@@ -34,6 +34,11 @@ type Host interface {
 	CheckConflicts() error
 	// SaveEffects returns a function that discards the later notifications and changes of settings.
 	SaveEffects() (restore func())
+	// ApplySettings makes the calls of set_config so far affect names, privileges and formats. The result of SaveSettings undoes that.
+	ApplySettings() error
+	SaveSettings() (restore func() error)
+	// GetChangedSetting returns the latest value of a setting, or "" for its default.
+	GetChangedSetting(name string) string
 	// SwitchRole makes the statement run as role, or as the session if that is 0.
 	SwitchRole(role catalog.OID) (previous catalog.OID, err error)
 }

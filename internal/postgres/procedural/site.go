@@ -175,6 +175,9 @@ func (set *resultSet) takeRow() (row []query.Value) {
 // runCached runs sql, which origin identifies.
 func (f *frame) runCached(origin any, sql string, stack variableStack, c conversion) (set resultSet, err error) {
 	r, key := f.runner, siteKey{origin, f.table}
+	if err := r.Host.ApplySettings(); err != nil {
+		return set, err
+	}
 	r.refreshCaches()
 	s := r.sites[key]
 	if s == nil || s.actorKey != r.Host.GetScope().Actor.GetKey() || !s.isValid(stack, c) {
@@ -298,6 +301,9 @@ func (f *frame) runCommand(c *command, converted conversion) (set resultSet, err
 	}
 	set.site = &site{}
 	for sql, rest, _ := scan.CutStatement(script); sql != "" && err == nil; sql, rest, _ = scan.CutStatement(rest) {
+		if err = f.runner.Host.ApplySettings(); err != nil {
+			break
+		}
 		if set.site, err = f.compileSite(sql, arguments, converted); err == nil {
 			set, err = f.runSite(set.site, sql, arguments)
 		}

@@ -13,3 +13,12 @@ CREATE FUNCTION shapes() RETURNS text LANGUAGE plpgsql AS $$ DECLARE m numeric(4
 SELECT shapes();
 DO $$ DECLARE x int; BEGIN x[1] := 1; END $$;
 DO $$ DECLARE s varchar(2)[]; BEGIN s := s || 'abc'::varchar; END $$;
+CREATE FUNCTION edit_document(document jsonb, key text) RETURNS jsonb LANGUAGE plpgsql AS $$ DECLARE original jsonb := document; BEGIN document[key] := '1'; document['list'][2]['a'] := original; document['list'][-3] := to_jsonb(key); document[7] := NULL; RETURN document; END $$;
+SELECT edit_document('{"k": 2}', 'k'), edit_document(NULL, 'x');
+SELECT edit_document('{}', NULL);
+SELECT edit_document('1', 'k');
+DO $$ DECLARE document jsonb; BEGIN document[1.5] := '1'; END $$;
+CREATE TABLE event (details jsonb);
+CREATE FUNCTION mark_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.details['operation'] := to_jsonb(TG_OP); RETURN NEW; END $$;
+CREATE TRIGGER mark_event BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION mark_event();
+INSERT INTO event VALUES ('{"a": 1}'), (NULL) RETURNING *;

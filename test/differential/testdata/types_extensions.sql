@@ -82,3 +82,5 @@ CREATE FUNCTION simplify(text) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT 
 CREATE INDEX ON account (simplify(name));
 INSERT INTO account VALUES ('Größe Æ Œuvre ½ é');
 SELECT unaccent(name), 'groe' <% simplify(name), name %> 'Smyt', 'smyth' <<% name, word_similarity('robert', name) FROM account WHERE simplify(name) <> 'x' ORDER BY name;
+CREATE EXTENSION IF NOT EXISTS "uuid-ossp";
+SELECT count(DISTINCT id), min(uuid_extract_version(id)), bool_and(abs(extract(epoch FROM uuid_extract_timestamp(id) - now())) < 3600) FROM (SELECT uuid_generate_v1mc() id FROM generate_series(1, 100)) ids;
