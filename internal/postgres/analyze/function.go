@@ -33,7 +33,8 @@ type functionCandidate = overload.Candidate[*builtin.Function]
 func (site *callSite) listPositions(function *builtin.Function) []int {
 	parameterCount, count := len(function.ArgumentTypes), len(site.arguments)
 	isExpanded := function.Variadic != nil && !site.passesArray && len(site.argumentNames) == 0
-	if count < parameterCount-len(function.Defaults) || count > parameterCount && !isExpanded {
+	if count < parameterCount-len(function.Defaults) || count > parameterCount && !isExpanded ||
+		function.Variadic != nil && !site.passesArray && len(site.argumentNames) > 0 {
 		return nil
 	}
 	positions := make([]int, count-len(site.argumentNames), count)

@@ -135,10 +135,15 @@ func checkGrouping(s *scope, q *ir.Query) {
 
 // isGroupedByKey reports whether every grouping set has the primary key of source.
 func isGroupedByKey(selection *ir.Select, source *ir.Source) bool {
-	if !source.IsTable() {
+	if source.Relation == nil || source.Relation.Kind != catalog.KindTable {
 		return false
 	}
 	key := source.Relation.FindPrimaryKey()
+	if key == nil && source.Relation.Bound != nil { // A partition has the key and the column numbers of its parent.
+		key = source.Query.Select.From[0].(*ir.Source).Relation.FindPrimaryKey()
+	} else if !source.IsTable() && source.Relation.Bound == nil {
+		return false
+	}
 	if key == nil || key.IsDeferrable {
 		return false
 	}
