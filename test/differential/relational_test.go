@@ -35,8 +35,9 @@ func TestGeneratedRelationalStatements(t *testing.T) {
 					statement.SQL, statement.Parameters = querygen.ExtractParameters(sql)
 				}
 				expected, actual := pair.Run(t, statement)
-				// PostgreSQL cannot plan a FULL JOIN whose condition it has simplified.
-				if strings.HasPrefix(expected.Message, "FULL JOIN is only supported") {
+				// PostgreSQL cannot plan a FULL JOIN whose condition it has simplified, and 18.6 applies the WITH TIES of a
+				// query to the index search for its min or max.
+				if strings.HasPrefix(expected.Message, "FULL JOIN is only supported") || expected.Code == "21000" && strings.Contains(sql, "WITH TIES") {
 					if !strings.HasPrefix(sql, "SELECT") {
 						return // Only Quorate has changed its rows.
 					}

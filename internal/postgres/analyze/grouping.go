@@ -5,6 +5,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
 	"quorate/internal/sql/sqlstate"
 )

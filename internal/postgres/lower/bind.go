@@ -22,7 +22,7 @@ type Inputs struct {
 	Literals []scan.Literal
 	// Buffers holds the rows of the earlier steps with OutputBuffer, by the index of the step.
 	Buffers [][]byte
-	// Row is the input of RowWrite.Compute and RowWrite.FindConflict.
+	// Row is the input of a row plan, and of RowWrite.FindConflict.
 	Row []query.Value
 }
 

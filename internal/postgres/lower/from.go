@@ -133,6 +133,9 @@ func renderFullJoin(r *renderer, from *fromClause, join *ir.Join) string {
 func renderSource(r *renderer, from *fromClause, source *ir.Source, terms []ir.Expr) (sql string) {
 	isLateral, isVirtual := false, false
 	switch {
+	case source.Query != nil && isLocked(source, from.locks) && findLockedTable(source) != nil:
+		from.placed = append(from.placed, source)
+		return placeLockedView(r, source)
 	case source.Functions != nil:
 		sql, isVirtual = placeFunctions(r, source), true
 	case source.CommonTable != nil:

@@ -35,6 +35,9 @@ func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrd
 			addSharedTables(p, body.With)
 			body.With = nil
 			lowerPulledTables(p, nil, func(w ir.Walker) { w.WalkQuery(&body) })
+			if !statement.IsCall {
+				loopOverWritingCalls(p, statement.Query)
+			}
 			hoistCalls(p, statement.Query)
 			if r := p.newRenderer(); statement.IsCall {
 				plan.Verb, plan.ReturnsRows, plan.Columns = "CALL", false, nil
@@ -99,8 +102,8 @@ type planner struct {
 	pendingWrites []*ir.CommonTable
 	// heldTriggers holds the AFTER triggers of the writes in WITH whose rows the next write reads.
 	heldTriggers []*StatementTriggers
-	// lockedRows holds the results of the locking subqueries.
-	lockedRows   map[*ir.Query]buffer
+	// bufferedRows holds the results of the queries that have steps of their own.
+	bufferedRows map[*ir.Query]*buffer
 	hoistedCalls map[*ir.Call]buffer
 	// unindexedTerms holds conditions for which SQLite must not search an index.
 	unindexedTerms []ir.Expr
@@ -108,6 +111,13 @@ type planner struct {
 	changes map[catalog.OID][]tableChange
 	// columnUse is nil until getColumnUse needs it.
 	columnUse map[*ir.Source]*columnUse
+}
+
+func (p *planner) setBufferedRows(q *ir.Query, rows buffer) {
+	if p.bufferedRows == nil {
+		p.bufferedRows = map[*ir.Query]*buffer{}
+	}
+	p.bufferedRows[q] = &rows
 }
 
 func (p *planner) newAlias() string {

@@ -48,7 +48,7 @@ const (
 // Step is one statement of SQLite. A query may end with a locking clause, which package session implements.
 type Step struct {
 	SQL string
-	// Action, a *RoutineCall, *RowWrite, *RowMerge, *RowCount or *StatementTriggers, replaces SQL. Package procedural runs it.
+	// Action, a *RoutineCall, *RowLoop, *RowWrite, *RowMerge, *RowCount or *StatementTriggers, replaces SQL. Package procedural runs it.
 	Action any
 	Output Output
 	// CountsRows says that the number of rows that the step changes is that of the command tag.

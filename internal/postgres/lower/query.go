@@ -26,8 +26,15 @@ type queryOptions struct {
 
 // renderQuery returns a SELECT with the columns c1, c2 and so on.
 func renderQuery(r *renderer, q *ir.Query, options queryOptions) string {
-	if hasLockedSources(q) && !options.isOutermost {
-		return renderLockedRows(r, q, options)
+	if hasLockedSources(q) && !options.isOutermost && r.bufferedRows[q] == nil { // It runs as a step of its own.
+		if q.GetUsage().FreeSources != nil {
+			refuseFeature("a locking clause in a subquery that reads an outer query")
+		}
+		r.setBufferedRows(q, bufferQuery(r.planner, q))
+	}
+	if rows := r.bufferedRows[q]; rows != nil {
+		table, columns := renderBuffer(r, *rows, len(q.Columns))
+		return "SELECT " + formatOutputs(columns, q.Columns, options) + " FROM " + table
 	}
 	defer r.restoreSubstitutes(len(r.undoLog))
 	with := renderWith(r, q.With)

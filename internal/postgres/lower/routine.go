@@ -12,7 +12,7 @@ import (
 // RoutineCall is the Action of a step that calls a function once. Each of its rows has one result.
 type RoutineCall struct {
 	Routine catalog.OID
-	// ArgumentStep has one row with the arguments.
+	// ArgumentStep has one row that starts with the arguments.
 	ArgumentStep int
 }
 
@@ -25,7 +25,7 @@ func isRoutineCall(expression ir.Expr) bool {
 // function can change tables, because SQLite runs any other inside a statement.
 func hoistCalls(p *planner, q *ir.Query) {
 	s := q.Select
-	if s == nil {
+	if s == nil || p.bufferedRows[q] != nil {
 		return
 	}
 	roots := s.Targets
@@ -37,35 +37,41 @@ func hoistCalls(p *planner, q *ir.Query) {
 			hoistCalls(p, source.Query)
 		}
 	}
+	visitUnconditionalCalls(roots, func(call *ir.Call) {
+		if _, isHoisted := p.hoistedCalls[call]; !isHoisted && ir.GetUsage(call).FreeSources == nil {
+			refuseLaterReads(p, call, listReadSources(&ir.Query{Values: [][]ir.Expr{{call}}}))
+			addCallSteps(p.newRenderer(), call)
+		}
+	})
+}
+
+// visitUnconditionalCalls visits the calls of volatile routines that run exactly once when roots are evaluated, each after
+// those in its arguments.
+func visitUnconditionalCalls(roots []ir.Expr, visit func(*ir.Call)) {
 	var walker ir.Walker
 	walker.VisitExpr = func(expression ir.Expr) bool {
 		switch node := expression.(type) {
 		case *ir.Call:
-			if _, isHoisted := p.hoistedCalls[node]; isHoisted || !isRoutineCall(node) || node.Function.Volatility != builtin.Volatile {
-				return !isHoisted
+			if !isRoutineCall(node) || node.Function.Volatility != builtin.Volatile {
+				return true
 			}
-			if ir.GetUsage(node).FreeSources != nil || slices.ContainsFunc(node.Arguments, func(argument ir.Expr) bool { return ir.Contains(argument, ir.IsSetFunction) }) {
-				return false
+			if !slices.ContainsFunc(node.Arguments, func(argument ir.Expr) bool { return ir.Contains(argument, ir.IsSetFunction) }) {
+				walkAll(node.Arguments)(walker)
+				visit(node)
 			}
-			for _, argument := range node.Arguments {
-				walker.WalkExpr(argument)
-			}
-			addCallSteps(p, node)
-		case *ir.Cast, *ir.Field, *ir.Test, *ir.Row: // They evaluate all of their operands.
+		case *ir.Cast, *ir.Field, *ir.Test, *ir.Row, *ir.Array: // They evaluate all of their operands.
 			return true
 		case *ir.Logical:
 			return node.Operator == ir.Not
 		}
 		return false
 	}
-	for _, root := range roots {
-		walker.WalkExpr(root)
-	}
+	walkAll(roots)(walker)
 }
 
-func addCallSteps(p *planner, call *ir.Call) {
-	r := p.newRenderer()
-	arguments := r.addStep("SELECT "+formatTargets(renderList(r, call.Arguments)), OutputBuffer, false)
+func addCallSteps(r *renderer, call *ir.Call) {
+	p := r.planner
+	arguments := r.addStep(r.formatRowQuery(renderList(r, call.Arguments)), OutputBuffer, false)
 	if p.hoistedCalls == nil {
 		p.hoistedCalls = map[*ir.Call]buffer{}
 	}

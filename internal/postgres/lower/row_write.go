@@ -20,9 +20,10 @@ type RowWrite struct {
 	Event catalog.TriggerEvent
 	// A row of RowStep has the rowid unless this is an INSERT, the values of Columns, and the values to carry.
 	RowStep int
-	// Compute, if set, makes such a row, with one more value, of each row of RowStep in Inputs.Row. It has one step
-	// for all rows, or one for each.
-	Compute []Step
+	// Prepare and then Compute, if set, are row plans that make such a row of each row of RowStep. Compute has one for
+	// all rows, or one for each.
+	Prepare *Plan
+	Compute []*Plan
 	// Columns holds the numbers of the columns that the statement inserts or sets.
 	Columns   []int
 	HasOutput bool
@@ -261,5 +262,5 @@ func planConflictSearch(p *planner, write *ir.Write) *Step {
 	for _, value := range renderAssignedValues(r, target, conflict.Assignments) {
 		values = append(values, "CASE WHEN "+condition+" THEN "+value+" END")
 	}
-	return new(r.newRowStep(values, " FROM "+target.Relation.GetSource()+" AS "+alias+" WHERE "+strings.Join(terms, " AND ")))
+	return new(r.newStep(r.formatRowQuery(values)+" FROM "+target.Relation.GetSource()+" AS "+alias+" WHERE "+strings.Join(terms, " AND "), OutputNone, false))
 }

@@ -11,8 +11,12 @@ import (
 	"quorate/internal/sql/sqlstate"
 )
 
-// RunWriteAction runs the action of the step with the given index, which belongs to a write.
+// RunWriteAction runs the action of the step with the given index, unless that is a single call.
 func (r *Runner) RunWriteAction(action any, index int, inputs *lower.Inputs) (changedRowCount int64, err error) {
+	if loop, isLoop := action.(*lower.RowLoop); isLoop {
+		inputs.Buffers[index], err = r.runLoop(loop, inputs)
+		return 0, err
+	}
 	r.writeDepth++
 	defer func() { r.writeDepth-- }()
 	state := &writeState{inputs: inputs, writtenRowids: map[int64]bool{}}
@@ -37,10 +41,14 @@ func (w *rowWriter) writeRows() error {
 	originalRows, err := w.readOriginalRows()
 	for index, rest := 0, w.inputs.Buffers[w.RowStep]; len(rest) > 0 && err == nil; index++ {
 		var input, former, current, carried []query.Value
-		if input, rest = types.CutRow(nil, rest); w.Compute != nil {
-			if input, err = w.computeRow(&w.Compute[min(index, len(w.Compute)-1)], input); err != nil {
-				return err
-			}
+		if input, rest = types.CutRow(nil, rest); w.Prepare != nil {
+			input, err = w.computeRow(w.Prepare, *w.inputs, input)
+		}
+		if w.Compute != nil && err == nil {
+			input, err = w.computeRow(w.Compute[min(index, len(w.Compute)-1)], *w.inputs, input)
+		}
+		if err != nil {
+			return err
 		}
 		if former, current, err = w.writeRow(input); err == nil && len(originalRows) > 0 {
 			var remaining []query.Value
@@ -59,14 +67,32 @@ func (w *rowWriter) writeRows() error {
 	return err
 }
 
-func (w *rowWriter) computeRow(step *lower.Step, input []query.Value) ([]query.Value, error) {
-	w.inputs.Row = input
-	packed, _, err := w.runStep(step, w.inputs)
-	if err != nil {
-		return nil, err
+func (r *Runner) runLoop(loop *lower.RowLoop, inputs *lower.Inputs) (output []byte, err error) {
+	for rest := inputs.Buffers[loop.RowStep]; len(rest) > 0 && err == nil; {
+		var row []query.Value
+		row, rest = types.CutRow(nil, rest)
+		if row, err = r.computeRow(loop.Compute, *inputs, row); err == nil {
+			output, err = appendRow(output, row...)
+		}
 	}
-	row, _ := types.CutRow(nil, packed)
-	return row[:len(row)-1], nil
+	return output, err
+}
+
+// computeRow runs a row plan.
+func (r *Runner) computeRow(plan *lower.Plan, inputs lower.Inputs, row []query.Value) (_ []query.Value, err error) {
+	inputs.Row, inputs.Buffers = row, make([][]byte, len(plan.Steps))
+	for index := range plan.Steps {
+		if plan.Steps[index].Action != nil {
+			_, err = r.RunAction(plan, index, &inputs)
+		} else {
+			inputs.Buffers[index], _, err = r.runStep(&plan.Steps[index], &inputs)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	values, _ := types.CutRow(nil, inputs.Buffers[len(plan.Steps)-1])
+	return values[:len(values)-1], nil
 }
 
 // addOutput counts a row unless both former and current are nil.

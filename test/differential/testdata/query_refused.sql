@@ -12,7 +12,7 @@ SELECT xmin FROM items;
 -- refused
 SELECT nextval('numbers') > ALL (SELECT id FROM items);
 -- refused
-SELECT * FROM all_items FOR UPDATE;
+SELECT * FROM (SELECT * FROM all_items, parts) s FOR UPDATE;
 -- refused
 SELECT (SELECT 1 FROM parts WHERE item_id = id FOR UPDATE) FROM items;
 -- refused

@@ -22,3 +22,8 @@ INSERT INTO named_rates VALUES (1, 'a'), (2, 'b');
 INSERT INTO named_rates AS n VALUES (5, 'a'), (6, 'c') ON CONFLICT (name) DO UPDATE SET amount = excluded.higher + n.amount WHERE excluded.name = 'a' RETURNING *;
 CREATE UNIQUE INDEX ON rates (rate) WHERE is_active AND code IS NOT NULL;
 INSERT INTO rates VALUES ('d', 2) ON CONFLICT (rate) WHERE is_active = true AND code > '' DO UPDATE SET ended = '2020-01-01' RETURNING *;
+CREATE VIEW high_rates AS SELECT name, higher * 2 AS twice FROM named_rates WHERE amount > 2;
+BEGIN;
+SELECT * FROM high_rates h JOIN rates r ON r.code = h.name WHERE twice > 14 ORDER BY name LIMIT 1 FOR UPDATE OF h SKIP LOCKED;
+SELECT * FROM (SELECT code, 1 AS one FROM rates WHERE rate < 3) s ORDER BY one, code FOR SHARE;
+COMMIT;
