@@ -15,11 +15,12 @@ const progressElectionTimeouts = 4
 
 type resumableKey struct{}
 
-// markResumable marks the context of a request whose work the next leader continues: a step of a load, or an index build.
+// markResumable marks the context of a request whose work the next leader continues: a batched statement, a step of a
+// load, or an index build.
 func markResumable(ctx context.Context, request *query.Request) context.Context {
 	for index := range request.Statements {
 		statement := &request.Statements[index]
-		if statement.Load.Action >= query.LoadBegin || statement.Analysis.ChangesSchema && slices.ContainsFunc(syntax.Tokenize(statement.SQL), mayNameIndex) {
+		if request.Batched || statement.Load.Action >= query.LoadBegin || statement.Analysis.ChangesSchema && slices.ContainsFunc(syntax.Tokenize(statement.SQL), mayNameIndex) {
 			return context.WithValue(ctx, resumableKey{}, true)
 		}
 	}
