@@ -46,9 +46,8 @@ type workspace struct {
 	hasFixedSize bool
 	// isOutOfSpace says that changed could not grow. The writer can still run a DELETE, which needs no such file.
 	isOutOfSpace bool
-	// onBasePage is called for each access to a page of base, and onNewPage for each write of another.
+	// onBasePage is called for each access to a page of base.
 	onBasePage func(number uint32)
-	onNewPage  func()
 
 	reservation *writer.Reservation
 	// The pages of reservation.Trunks[:sortedTrunkCount] are divided into usable and unusable.
@@ -76,7 +75,7 @@ func (j *job) openWorkspace(prepare func(*writer.Head)) (*workspace, error) {
 	source := j.manager.database
 	w := &workspace{
 		job: j, changed: source.NewPrivatePages(), journal: sqlite.NewTemporaryFile(source.TemporaryDirectory),
-		rowids: source.Rowids.NewReservation(), reservation: new(writer.Reservation), onBasePage: func(uint32) {}, onNewPage: func() {},
+		rowids: source.Rowids.NewReservation(), reservation: new(writer.Reservation), onBasePage: func(uint32) {},
 	}
 	w.changed.ExtraBufferCount = bufferedPageCount
 	err := j.runStep(func(head *writer.Head) error {
@@ -178,7 +177,6 @@ func (w *workspace) ReadPage(number uint32, destination []byte) error {
 func (w *workspace) WritePage(number uint32, source []byte) error {
 	if w.usable.Test(uint(number)) {
 		w.unstored.Set(uint(number))
-		w.onNewPage()
 	} else {
 		w.onBasePage(number)
 	}
