@@ -15,6 +15,7 @@ The record stays, with a second one that says "paused". A leader of release 0.5.
 | Question | Chosen | Rejected |
 |---|---|---|
 | The same `UPDATE` without the key | Refused while the first is running or paused | Continuing it silently: the user may mean a second increment. Refusing only requests without a key: nodes and the shell generate keys |
+| Another `UPDATE` of the table | Refused while the first is paused | Comparing texts: users correct the failed statement, or only its white space |
 | The same `DELETE` | It replaces the paused one | Refusing it: one failure would stop a nightly job for good |
 | A retry after three leaders stopped at the same rows | Returns the error | Resuming: nodes retry by themselves, so one row could crash every leader |
 | A failure before any change | An ordinary error, and no pause | |

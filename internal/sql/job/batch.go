@@ -190,6 +190,9 @@ func (r *batchedRun) startTracking(head *writer.Head, planned batchedRecord) (er
 	}
 	records := head.JobRecords()
 	if r.record.keyColumns == "" {
+		if err := r.checkPausedUpdates(records); err != nil {
+			return err
+		}
 		if planned.lastKey, err = r.readLastKey(head); err != nil {
 			return err
 		}

@@ -257,8 +257,7 @@ func checkRepetition(e *epoch, head *writer.Head, request *query.Request) error 
 		case isDeletion && isPaused:
 			err = endPausedJob(e, head, id, &record)
 		case isPaused:
-			err = query.NewError(query.ClassInvalid, "not executed: the same batched statement is half done as job %[1]s; "+
-				"continue it with `quorate job resume %[1]s`, or end it with `quorate job cancel %[1]s` to start again", id)
+			err = newPausedUpdateError(id)
 		case !isDeletion:
 			err = query.NewError(query.ClassInvalid, "not executed: the same batched statement is running as job %s; wait for its end", id)
 		}
@@ -267,4 +266,21 @@ func checkRepetition(e *epoch, head *writer.Head, request *query.Request) error 
 		}
 	}
 	return nil
+}
+
+// checkPausedUpdates refuses a new UPDATE while another UPDATE of its table is paused. The new one may be a corrected
+// form of the other, which checkRepetition does not recognize.
+func (r *batchedRun) checkPausedUpdates(records database.Records) error {
+	for _, stored := range records.SelectPrefix(pauseKeyPrefix) {
+		id := stored.Key[len(pauseKeyPrefix):]
+		if moved, found := findMoveRecord(records, id); found && moved.table == r.target.name && !moved.isDeletion && !r.statement.isDeletion() {
+			return newPausedUpdateError(id)
+		}
+	}
+	return nil
+}
+
+func newPausedUpdateError(id string) error {
+	return query.NewError(query.ClassInvalid, "not executed: a batched UPDATE of this table is half done as job %[1]s; "+
+		"continue it with `quorate job resume %[1]s`, or end it with `quorate job cancel %[1]s` to start again", id)
 }

@@ -65,6 +65,7 @@ func TestFailedBatchedStatementIsFinishedExactlyOnce(t *testing.T) {
 				requireContains(t, failure.Message, "quorate job resume "+id)
 				requireContains(t, node.executeFailing(request).Message, "is paused") // The cause remains.
 				requireContains(t, node.executeRequest(newKeyedBatchedRequest("other", sql)), "half done as job "+id)
+				requireContains(t, node.executeRequest(newKeyedBatchedRequest("corrected", "UPDATE T SET n = min(n + 1, 9)")), "half done as job "+id)
 				requireContains(t, node.executeRequest(newKeyedBatchedRequest("key", "DELETE FROM t")), "already used")
 				node.restartWriter()
 				requireEqual(t, node.listJobs()[0].Phase, "paused after error 23514")

@@ -127,6 +127,9 @@ func TestBatchReadsOnlyItsOwnRange(t *testing.T) {
 		if count == "" || count[0] == '0' {
 			t.Errorf("%s: changed %q before the failure, expected some rows", sql, count)
 		}
+		for _, paused := range node.listJobs() {
+			require.NoError(t, node.Jobs.CancelJob(t.Context(), paused.ID))
+		}
 	}
 }
 
