@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/query"
 	"quorate/internal/sql/rowlock"
+	"quorate/internal/sql/writer"
 )
 
 func newShop(t *testing.T, schema ...string) (run *interleaving, transaction *testTransaction) {
@@ -331,4 +333,22 @@ func TestRollbackToASavepointUndoesTheUpgradeOfALock(t *testing.T) {
 	other := new(run.node.beginReadCommitted())
 	run.requireValue(other, "SELECT id FROM job WHERE id = 1 FOR SHARE NOWAIT", 1)
 	requireEqual(t, run.runStatement(other, "SELECT id FROM job WHERE id = 1 FOR UPDATE NOWAIT"), lockNotAvailable)
+}
+
+// The writes of a group share one transaction of SQLite, in which a later one could resolve the violation.
+func TestDeferredViolationFailsDespiteALaterWrite(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, "CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (parent REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+	node.restartWriter() // The schema change has turned groups off.
+	newRequest := func(texts ...string) writer.Command {
+		var request query.Request
+		for _, sql := range texts {
+			request.Statements = append(request.Statements, query.Statement{SQL: sql})
+		}
+		return newCommand(&request)
+	}
+	node.executeBatch(newRequest("INSERT INTO child VALUES (1)", "INSERT INTO parent VALUES (1)"))
+	node.restartWriter()
+	node.executeBatch(newRequest("INSERT INTO child VALUES (2)"), newRequest("INSERT INTO parent VALUES (2)"))
+	requireEqual(t, node.querySQL("SELECT count(*) FROM child", "SELECT count(*) FROM parent"), "0 | 2")
 }

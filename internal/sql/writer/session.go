@@ -18,10 +18,8 @@ const (
 	spareMemoryBytes = 10 << 20
 
 	schemaCookieSQL = "PRAGMA schema_version"
-	// countUngroupableObjectsSQL finds the objects that act at commit: a virtual table flushes its
-	// buffers, and a deferred foreign key is checked. A false match only costs speed.
-	countUngroupableObjectsSQL = `SELECT count(*) FROM sqlite_schema
-		WHERE type = 'table' AND (rootpage = 0 OR sql LIKE '%INITIALLY%DEFERRED%')`
+	// countUngroupableObjectsSQL finds the objects that act at commit: a virtual table flushes its buffers.
+	countUngroupableObjectsSQL = "SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND rootpage = 0"
 )
 
 // transactionPolicy chooses the fastest way in which commands have recently succeeded.

@@ -192,7 +192,7 @@ func (e *executor) runStatements(unit *writeUnit) error {
 	if failure := e.checkTableLocks(); failure != nil {
 		return failure
 	}
-	if e.session.IsShared && !e.session.Moves.IsEmpty() { // Only commitWithMoves applies them.
+	if e.session.IsShared && (!e.session.Moves.IsEmpty() || e.session.CountDeferredViolations() != 0) { // Only its own commit applies or reports them.
 		return session.ErrNeedsIsolation
 	}
 	return nil
@@ -240,6 +240,9 @@ func (r *statementRunner) runSelectedStatements(unit *writeUnit, filter ReplayFi
 		}
 		if err != nil || index == unit.end-1 {
 			return err
+		}
+		if connection.IsShared && !command.isAtomic() && connection.CountDeferredViolations() != 0 { // The next statement must not resolve them.
+			return session.ErrNeedsIsolation
 		}
 		r.recorder.recordOutcome(unit.outcome)
 	}
