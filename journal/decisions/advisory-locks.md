@@ -51,3 +51,5 @@ The leader searches for cycles through row locks every 100 ms, with the session'
 - The locks of a replaced node stay for the whole lease of 10 s. Revoking them at the membership change would be safe for the
   database, but would shorten the time in which a live process can close its connections.
 - A cycle that a reordering of the queue would resolve is reported as a deadlock. PostgreSQL reorders.
+- Each call repeats its statement and commits a grant. 900 calls in one statement took many seconds, against 2 ms in PostgreSQL, and each repetition draws
+  new sequence values. A run could assume that its further calls succeed, and ask for all of them at once.

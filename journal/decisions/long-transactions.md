@@ -47,7 +47,10 @@ The name of a new table in SQLite depends on the schema changes that commit firs
 reach another client's table of the same shape. A write to a new table is therefore repeated, unless it has read other rows and the names
 are unchanged; then its rows are applied.
 
-Still repeated, and so able to conflict: `CREATE TABLE ... AS`, and a write by predicate that changes the number of deferred violations.
+`CREATE TABLE ... AS` and `REFRESH MATERIALIZED VIEW` repeat their definition and apply their rows in the same way.
+
+**Wrong guess: that the result of a repeated statement shows a changed input.** A model reviewer changed a source row between `INSERT ... SELECT` and its
+commit. The count was the same, and a value that the client had never seen was stored. The repetition now compares a hash of the changed rows, and gives 40001.
 
 ## Large transactions
 
@@ -61,7 +64,11 @@ A large `COPY` needs neither: it stages its rows outside the transaction. 300 MB
 interval is now 10 ms, which was not measured. Those pages are clean, so the kernel can reclaim them.
 
 Beyond 524,288 locks, a statement locks its tables. An `UPDATE` of a million rows in a block thus stopped the inserts into its table for
-10 s, which PostgreSQL does not. A lock of "all existing rows" would avoid that, at one more lock for each update. It is the next step.
+10 s, which PostgreSQL does not. A lock of "all existing rows" would avoid that, at one more lock for each update. It is the next step. Separate
+keys for inserts and updates would cost nothing, but a table lock would then need two, and could deadlock with a transaction that holds one.
+
+**The first escalation lost a parent.** A large `DELETE` locked its own table instead of its keys, and an insert into a child table needs neither. It now also
+locks the child tables.
 
 ## Violations that wait
 
