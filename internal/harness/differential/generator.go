@@ -29,7 +29,7 @@ const initialRowCount, keyCount = 10, 16
 // GenerateSetup returns the statements that create and fill the tables.
 func (g *Generator) GenerateSetup() []string {
 	e := &expressionGenerator{shape: g.random, constants: g.random}
-	statements := []string{"SET TIME ZONE '" + choose(g.random, []string{"UTC", "America/New_York", "Asia/Kolkata"}) + "'", enumDefinition}
+	statements := []string{"SET TIME ZONE '" + choose(g.random, []string{"UTC", "America/New_York", "Asia/Kolkata"}) + "'", enumDefinition, "CREATE EXTENSION citext"}
 	// The tables share few types, so that they can be joined.
 	sharedTypes := []*valueType{findValueType("int4"), findValueType("text")}
 	for range 4 {
@@ -122,7 +122,10 @@ func (g *expressionGenerator) generateWrite(t table) (sql string) {
 	scope := qualifyColumns(t.name, t.columns)
 	source, columns := g.generateTableSource()
 	both := slices.Concat(scope, columns)
-	switch choice := g.shape.IntN(10); {
+	switch choice := g.shape.IntN(12); {
+	case choice >= 10:
+		sql = fmt.Sprintf("MERGE INTO %s USING %s ON %s = %s + 3 WHEN MATCHED AND %s THEN UPDATE SET %s WHEN MATCHED AND %s %% 3 = 0 THEN DELETE WHEN NOT MATCHED AND %s THEN INSERT VALUES (%s + 3%s)",
+			t.name, source, scope[0].sql, columns[0].sql, g.generateCondition(both, 1), g.generateAssignments(t, both), scope[0].sql, g.generateCondition(columns, 1), columns[0].sql, g.generateRow(t, columns))
 	case choice < 4:
 		if sql = fmt.Sprintf("INSERT INTO %s VALUES (%d%s)", t.name, g.constants.IntN(keyCount), g.generateRow(t, nil)); choice < 2 {
 			sql = fmt.Sprintf("INSERT INTO %s SELECT (%s + %d) %% %d%s FROM %s WHERE %s",

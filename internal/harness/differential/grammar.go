@@ -61,7 +61,7 @@ var valueTypes = []*valueType{
 		{U} IS NOT DISTINCT FROM {U}; {U} IN ({U}, {U}, {U}); {U} NOT IN ({U}, {U}); {U} BETWEEN {U} AND {U}; {U} NOT BETWEEN SYMMETRIC {U} AND {U}; {text} LIKE {text};
 		{text} LIKE 'a%'; {text} NOT ILIKE '%B'; {text} ~ '^[a-z]+$'; {int4} = ANY ({int4[]}); {int4} <> ALL ({int4[]}); {text} > ANY ({text[]}::text[]); {int4[]} @> {int4[]};
 		{int4[]} && {int4[]}; {jsonb} @> {jsonb}; {jsonb} ? {text}; ({U}, {int4}) < ({U}, {int4}); ({U}, {text}) = ({U}, {text}); ({U}, {int4}) IN (({U}, {int4}), ({U}, {int4}));
-		({U}, {int4}) IS NOT NULL`,
+		({U}, {int4}) IS NOT NULL; {citext}::text = {text}; {citext} LIKE {text}::citext; {int4range} @> {int4}::int4; {inet} << {inet}; {float4} < {float8}; {text} IS JSON`,
 		"bool_and({T}); bool_or({T})", "%s"),
 	newValueType("date", "date", "date '2024-02-29'; date '2024-03-10'; date '2023-12-31'; date '1999-01-08'",
 		`{T} + {int4}; {T} - 30; {timestamp}::date; {timestamptz}::date`, extrema, "%s"),
@@ -80,6 +80,12 @@ var valueTypes = []*valueType{
 		"jsonb_agg(DISTINCT {int4})", "%s"),
 	newValueType("uuid", "uuid", "'00000000-0000-0000-0000-000000000001'::uuid; 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid", `md5({text})::uuid`, "min({T}::text)::uuid", "%s"),
 	newValueType("bytea", "bytea", `'\x'::bytea; '\x00'::bytea; 'a'::bytea; '\xff01'::bytea`, `{T} || {T}; convert_to({text}, 'UTF8')`, extrema, "%s"),
+	newValueType("time", "time; time(0)", "time '00:00'; time '12:30:00.5'; time '23:59:59'; time '24:00'", `{T} + {interval}; {timestamp}::time; {timestamptz}::time`, extrema, "%s"),
+	newValueType("float4", "real", "0::float4; 1.5::float4; 0.1::float4; 'NaN'::float4; '-Infinity'::float4", `{T} + {T}; - {T}; {int4}::float4`, extrema, "(%s + 0::float4)"),
+	newValueType("inet", "inet", "inet '10.0.0.1'; inet '10.0.0.0/8'; inet '9.1.1.1/16'; inet '::1'", `{T}::cidr::inet; broadcast({T})`, extrema, "%s"),
+	newValueType("int4range", "int4range", "'empty'::int4range; '[1,3)'::int4range; '[1,2]'::int4range; '(,2)'::int4range; '[2,)'::int4range",
+		`{T} * {T}; range_merge({T}, {T})`, "range_intersect_agg({T})", "%s"),
+	newValueType("citext", "citext", "'a'::citext; 'A'::citext; 'ab'::citext; 'B'::citext; ''::citext", `{text}::citext`, extrema, "lower(%s::text)::citext"),
 	newValueType("status", "status", "'open'::status; 'paid'::status; 'closed'::status", ``, extrema, "%s"),
 }
 

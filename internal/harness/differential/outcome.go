@@ -181,6 +181,8 @@ func (s *Statement) normalizeRows(rows []string) []string {
 func normalizeBinary(value []byte, field pgconn.FieldDescription) {
 	const nullFlagIndex = 7
 	switch valueType := types.FindByOID(field.DataTypeOID); {
+	case field.Format == 1 && valueType == types.Float4 && string(value) == "\xff\xc0\x00\x00":
+		value[0] = 0x7f
 	case field.Format == 0 || len(value) <= nullFlagIndex:
 	case valueType == types.Float8 && string(value[:2]) == "\xff\xf8":
 		value[0] = 0x7f

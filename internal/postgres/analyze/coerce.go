@@ -169,7 +169,9 @@ func analyzeCast(s *scope, node *ast.TypeCast) ir.Expr {
 	target := resolveType(s, node.TypeName)
 	var operand ir.Expr
 	if array := node.Arg.GetAArrayExpr(); array != nil && target.Type.GetBase().Element != nil {
-		operand = analyzeArray(s, array, target.Type.GetBase())
+		if operand = analyzeArray(s, array, target.Type.GetBase()); !overload.IsArray(target.Type.GetBase()) {
+			operand = convertToVectorText(s, operand.(*ir.Array))
+		}
 	} else if operand = analyzeExpr(s, node.Arg); operand.GetType().Type != types.Unknown {
 		s.location = node.Location
 	}
@@ -177,6 +179,14 @@ func analyzeCast(s *scope, node *ast.TypeCast) ir.Expr {
 		refuseFeature("a cast to type %s", target.Type)
 	}
 	return castExplicitly(s, operand, target)
+}
+
+// convertToVectorText returns the text format of the int2vector or oidvector with the elements of array.
+func convertToVectorText(s *scope, array *ir.Array) ir.Expr {
+	if array.IsNested || len(array.Elements) == 0 {
+		fail(sqlstate.DatatypeMismatch, "array is not a valid vector")
+	}
+	return buildCall(s, "array_to_string", array, newUntypedLiteral(" "), newUntypedLiteral("null"))
 }
 
 func coerceImplicitly(s *scope, expression ir.Expr, target *types.Type, construct string) ir.Expr {

@@ -91,6 +91,14 @@ func (b *selectBuilder) renderGroupingSets(inner *projection) string {
 	if b.query.GetUsage().IsVolatile {
 		refuseFeature("a volatile function in a query with grouping sets")
 	}
+	with := ""
+	if len(b.sources) > 1 { // The sets share one run of the join.
+		name, alias := r.newAlias(), r.newAlias()
+		columns := collectOperands(r, slices.Concat(s.GroupBy, inner.expressions), matchSources(b.sources...))
+		with = "WITH " + name + " AS MATERIALIZED (SELECT " + formatTargets(renderList(r, columns.expressions)) + " FROM " + b.from + formatClause("WHERE", b.where) + ") "
+		columns.substituteColumns(r, listColumns(alias, 1, len(columns.expressions)))
+		b.from, b.where = name+" AS "+alias, ""
+	}
 	keys := make([]string, len(s.GroupBy))
 	for index, key := range s.GroupBy {
 		keys[index] = (&projection{renderer: r}).renderKey(key)
@@ -118,5 +126,5 @@ func (b *selectBuilder) renderGroupingSets(inner *projection) string {
 		terms[setIndex] = "SELECT " + formatTargets(append(outputs, "count(*)")) + formatClause("FROM", b.from) + formatClause("WHERE", b.where) +
 			formatClause("GROUP BY", joinList(setKeys))
 	}
-	return strings.Join(terms, " UNION ALL ")
+	return with + strings.Join(terms, " UNION ALL ")
 }
