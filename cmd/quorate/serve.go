@@ -51,6 +51,7 @@ func newServeCommand() *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serveGCPercent)
 			}
+			go memory.MaintainHeapReserve(command.Context())
 			diskspace.SetReserveBytes(int64(flags.diskReserveMiB) << 20)
 			return server.Run(command.Context(), config)
 		},

@@ -1,0 +1,46 @@
+# The slowest requests of the standard job
+
+Status: in progress
+
+Pairs are read / write, in milliseconds. A *slow* read takes over 1 ms and a slow write over 4, so the target allows 1% of each.
+
+## Problem
+
+Placement, windows and a faster transfer had not moved the p99. Three alternating runs of 216 s, with at most 0.4 stolen cores:
+
+| | 0.5.0 | a4511391 |
+|---|---|---|
+| p99 | 1.36 / 5.9; 2.88 / 10.1; 1.66 / 6.6 | 1.39 / 5.8; 2.50 / 9.0; 1.87 / 7.3 |
+| p99.9 | 55–74 / 63–79 | 34–63 / 39–68 |
+| p99 while a voter is missing | 1.8–3.7 / 8–12 | 4.7–6.3 / 14–16 |
+| Time to voter, s | 10–13 | 2.1–3.2 |
+
+## Method
+
+A throwaway build wrote to a shared mapping in each process: every slow request, and every task, yield, socket call, lock, round, sync, page miss and
+collection above 0.2 to 0.8 ms. A script gave each slow request a phase, and the first cause that overlapped 30% of it.
+
+Most runs were on a shared 32-core host that withheld 0.3 to 14 cores, and changed within seconds. Alternating runs cannot rank anything there.
+**So a variant was switched every 200 ms within one run**, by the clock that all processes share. That needs care too: the metrics were
+scraped every 2 s, always in the same variant, and that is how we noticed them.
+
+## Causes and changes
+
+| Cause, and how we knew | Change | Its own gain |
+|---|---|---|
+| Rounds of 3 to 4 ms at each even second. A scrape of `/metrics` kept the only worker of all four followers at once | The handler leaves the pool | About 0.025% of a 30 s run's reads for each scrape, so 0.3% of all. None of those episodes remained |
+| 42% of the slow reads overlapped a write to a peer that took over 0.3 ms. The worker held no lock, but nobody else sent the rest of that round | An idle worker shares the writes of a flush | Slow reads 1.08% to 0.37%, of which about 0.45 points are the scrapes |
+| 8% overlapped the one worker that may poll, while it had lost its processor | Another takes over after 100 µs | Only together with the row above, with 1.9 stolen cores: 3.8% to 2.5%, scrapes included |
+| Block traces showed reads of 4 MiB, each of which delayed every sync by 2 ms. Each node's log scrub read 8 MiB every 2 s | Steps of 128 KiB without read-ahead | Not measured alone. It had kept the disk for 1% of the time |
+| Every sync was slow for half a second after a replacement. The benchmark deleted a 1.5 GB image on the disk that the nodes share | It deletes 2 MiB at a time. **This is the instrument, not the product**, and both releases get it | About 0.7% of a run's writes |
+| The first write to a page of cache buckets replaced the zero page under the store's mutex, and waited for every processor of the process | The buckets are populated in the background | Not measured alone. It was the largest caller of those interrupts |
+| A busy new leader's cached reads took over 30 µs, and counted as device reads. That added threads, sessions and pre-execution | `RWF_NOWAIT` decides | Not measured alone |
+| One goroutine accepted connections, at 90 µs each: 180 ms for 2,000 | Four do, and a session without TLS starts on a worker | None in the reconnection time, which the generator's dials also bound |
+
+After the first four, a run of 30 s without churn and with 0.3 stolen cores had a p99 of **0.42 / 2.5**. One before them, with 0.9 stolen cores and the shared flush for half of the time, had 0.74 / 4.35.
+
+## Wrong guesses and losing designs
+
+- **The kernel's run queues.** In a trace of 3 s, 99% of all wakeups ran within 0.1 ms. The threads that stalled were running, as the guest saw it.
+- **Filling the heap with garbage until its first collection**, so that later allocations find resident pages (commit "memory: add the population of the heap"). In three alternating
+  runs on a quiet host, slow reads during transfers rose from 1.1–1.3% to 2.5–3.1%. It took 20 s, so failovers still met new pages, and the collection then fell among the requests.
