@@ -52,6 +52,7 @@ type Replacement struct {
 	// SecondsToVoter runs from the exit of the old process until the new process is a ready voter.
 	SecondsToVoter float64 `json:"seconds_to_voter"`
 	SnapshotCount  int     `json:"snapshots"`
+	exitSeconds    float64
 }
 
 func (r Replacement) getRole() string {
@@ -165,6 +166,7 @@ func (s *session) replaceNode(
 	if err := errors.Join(stopError, err); err != nil {
 		return previousDisk, fmt.Errorf("replace %s with an %s: %w", target.ID, replacement.Fault, err)
 	}
+	replacement.exitSeconds = exitTime.Seconds()
 	replacement.SecondsToVoter = (s.load.GetElapsed() - exitTime).Seconds()
 	replacement.Stall = generator.ToMilliseconds(s.load.TakeLongestStall())
 	s.measurement.Replacements = append(s.measurement.Replacements, replacement)

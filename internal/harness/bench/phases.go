@@ -51,6 +51,18 @@ func (s *session) watchVoters(ctx context.Context) Phase {
 	return phase
 }
 
+// findFollowerPhase covers each replacement of a follower and the second after it. Unlike the phase of watchVoters, it
+// has no change of leader.
+func findFollowerPhase(replacements []Replacement) Phase {
+	phase := Phase{Name: "follower replaced"}
+	for _, replacement := range replacements {
+		if !replacement.WasLeader {
+			phase.Intervals = append(phase.Intervals, Interval{replacement.exitSeconds, replacement.exitSeconds + replacement.SecondsToVoter + 1})
+		}
+	}
+	return phase
+}
+
 // summarizePhases returns the baseline and each of phases that has an interval, with their samples,
 // or nil if none has one. The load must have stopped.
 func (s *session) summarizePhases(phases []Phase) []Phase {

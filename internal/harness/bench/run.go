@@ -279,7 +279,7 @@ func (s *session) measureLoad(ctx context.Context, runScript script) (err error)
 	observers.Wait()
 	s.measurement.ElectionCount = s.getTerm() - firstTerm
 	s.completeImpacts()
-	s.measurement.Phases = s.summarizePhases(append(s.measurement.Phases, voterPhase))
+	s.measurement.Phases = s.summarizePhases(append(s.measurement.Phases, voterPhase, findFollowerPhase(s.measurement.Replacements)))
 	return errors.Join(scriptError, err, profileError)
 }
 
