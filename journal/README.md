@@ -8,7 +8,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 |---|---|---|
 | [advisory-locks](decisions/advisory-locks.md) | Advisory locks are granted through the log, and fence their holder's writes | current |
 | [allocation](decisions/allocation.md) | Allocation on the request path | current |
-| [application-survey](decisions/application-survey.md) | Application stacks on a PostgreSQL database | in progress |
+| [application-survey](decisions/application-survey.md) | Application stacks on a PostgreSQL database | current |
 | [archive-ownership](decisions/archive-ownership.md) | Who may write a history | current |
 | [archive-simulation](decisions/archive-simulation.md) | The archiver runs against a simulated cluster with faulty clocks | in progress |
 | [archive](decisions/archive.md) | Continuous backup | current |
@@ -16,6 +16,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [batched-reads](decisions/batched-reads.md) | Batched reads, and checkpoints that read nothing | current |
 | [batched-statements](decisions/batched-statements.md) | Finishing and pacing a batched statement | current |
 | [benchmark-conditions](decisions/benchmark-conditions.md) | Benchmarking under the users' conditions | current |
+| [bulk-work](decisions/bulk-work.md) | Loads and index builds write their pages into hidden tables | current |
 | [catch-up](decisions/catch-up.md) | Catching up without slowing clients | superseded |
 | [change-feed](decisions/change-feed.md) | Followers derive the change feed from pages, and copy each other's gaps | current |
 | [ci-time](decisions/ci-time.md) | The duration of CI, and intermittent tests | current |
@@ -131,6 +132,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [snapshot-transfer](decisions/snapshot-transfer.md) | Snapshot transfer by page hashes | current |
 | [sqlite-binding](decisions/sqlite-binding.md) | The SQLite binding | current |
 | [stalls](decisions/stalls.md) | Stalls with a faulty minority | current |
+| [standard-tail](decisions/standard-tail.md) | The slowest requests of the standard job | in progress |
 | [statement-summary](decisions/statement-summary.md) | One pass over each statement | current |
 | [statements-or-effects](decisions/statements-or-effects.md) | Replicating statements or their effects | superseded |
 | [step-weight](decisions/step-weight.md) | Bounding operators on large values | superseded |
