@@ -45,7 +45,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 		result = Result{Seed: seed, Statistics: s.statistics, Violation: s.violation}
 	}()
 	run := newRandomRun(s)
-	if run.hasRegions = seed%regionSeedInterval == 0 && run.budget.minSlotCount == 3; run.hasRegions {
+	if run.hasRegions = seed%regionSeedInterval == regionSeedInterval-1 && run.budget.minSlotCount == 3; run.hasRegions {
 		run.addReplicas(3 + s.random.IntN(2))
 		run.repeatAction(time.Second, func() {
 			if !run.isRecovering {
