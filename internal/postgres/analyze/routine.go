@@ -87,7 +87,7 @@ func completeRoutineCall(s *scope, call *ir.Call) {
 
 // findBodyExpression returns the expression of a function of the form SELECT expression, or nil.
 func findBodyExpression(routine *catalog.Routine) *ast.Node {
-	if routine.Language != catalog.LanguageSQL || routine.ReturnsSet || routine.IsSecurityDefiner && routine.Volatility != "i" {
+	if routine.Language != catalog.LanguageSQL || routine.ReturnsSet || (routine.IsSecurityDefiner || routine.SearchPath != nil) && routine.Volatility != "i" {
 		return nil
 	}
 	node, _ := scan.Parse(routine.Body)

@@ -73,5 +73,5 @@ SELECT json_populate_record(1, '{}');
 SELECT ('_ab'::name)[0] = '_', ('ab'::name)[1], ('ab'::name)[5], ('ab'::name)[64], ('ab'::name)[-1];
 SELECT DISTINCT ON (region) region, id, generate_series(1, 2) FROM customers ORDER BY region, id DESC;
 SELECT DISTINCT ON (n) generate_series(1, id) AS n, id FROM customers ORDER BY n, id;
-SELECT ARRAY['text'::regtype, 23]::oidvector, ARRAY[1, 2]::int2vector, EXISTS (SELECT FROM pg_proc JOIN pg_cast ON ARRAY[casttarget]::oidvector = proargtypes WHERE proname = 'lower' AND castsource = 'varchar'::regtype);
-SELECT ARRAY[]::oidvector;
+SELECT ARRAY['text'::regtype, 23]::oidvector::text, ARRAY[1, 2]::int2vector::text, EXISTS (SELECT FROM pg_proc JOIN pg_cast ON ARRAY[casttarget]::oidvector = proargtypes WHERE proname = 'lower' AND castsource = 'varchar'::regtype);
+SELECT ARRAY[]::oidvector::text;
