@@ -24,6 +24,10 @@ the tokens of `scan`: the library's returns only JSON, and types variables witho
 An exception block sets its savepoint at its first write, so a function that only reads still runs on a follower. `WHEN OTHERS` does not
 catch 0A000, since the handler would turn a refusal into a result that PostgreSQL does not give.
 
+`set_config` and a function's `SET search_path` replace the settings of the running statement. The first version only compiled the function's own body with its
+path, so the functions and triggers that it ran silently used the caller's. The caches have the path in their keys. Switching it doubled the time of 50,000 inserts with a
+trivial trigger, from 340 to 670 ms in single runs; PostgreSQL took 95 and 110 ms.
+
 ## Speed
 
 Single runs through psql on 3 cores of a busy machine, in ms:

@@ -83,7 +83,7 @@ func (h routineHost) BeginWrite(verb string, isNested bool) error {
 	return nil
 }
 
-func (h routineHost) RunDefinition(sql string, node *ast.Node) error {
+func (h routineHost) RunDefinition(sql string, node *ast.Node) (rowCount int64, err error) {
 	outer, inner := h.statement, *h.statement
 	inner.SQL, inner.Parameters, inner.ParameterTypes, h.statement = sql, nil, nil, &inner
 	outerInputs, outerBuffer := h.planInputs, h.parameterBuffer // CREATE TABLE AS runs a plan of its own.
@@ -91,16 +91,19 @@ func (h routineHost) RunDefinition(sql string, node *ast.Node) error {
 	defer func() {
 		h.statement, h.planInputs, h.parameterBuffer = outer, outerInputs, outerBuffer
 	}()
-	var err error
-	if block := node.GetDoStmt(); block != nil {
-		err = h.runBlock(block)
-	} else {
-		_, err = h.runDefinition(node)
+	var outcome query.Outcome
+	switch statement := node.GetNode().(type) {
+	case *ast.Node_DoStmt:
+		err = h.runBlock(statement.DoStmt)
+	case *ast.Node_LockStmt:
+		err = h.lockTables(statement.LockStmt)
+	default:
+		outcome, err = h.runDefinition(node)
 	}
 	if err != nil {
-		return h.explainError(err)
+		return 0, h.explainError(err)
 	}
-	return h.reloadCatalog()
+	return outcome.RowsAffected, h.reloadCatalog()
 }
 
 // reloadCatalog follows a change of the definitions in the middle of a statement.

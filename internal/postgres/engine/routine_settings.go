@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/postgres/settings"
+	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
 
@@ -35,7 +37,40 @@ func (h routineHost) replaceSettings(current *query.Settings) error {
 	statement := *h.statement // The original belongs to the request.
 	statement.Settings, h.statement = current, &statement
 	h.formatSource, h.environment.Settings = current, settings.GetFormats(current)
+	if h.catalog == nil { // A definition has failed.
+		return nil
+	}
 	return h.resolveNames(current)
 }
 
-func (h routineHost) GetChangedSetting(name string) string { return h.findSetting(name) }
+// SwitchSearchPath hides the earlier changes of search_path until restore, which discards the local ones since.
+func (h routineHost) SwitchSearchPath(schemaNames []string) (restore func() error, err error) {
+	const settingName = "search_path"
+	takeChanges := func() (taken []query.SettingChange) {
+		if h.effects != nil {
+			h.effects.SettingChanges = slices.DeleteFunc(h.effects.SettingChanges, func(change query.SettingChange) bool {
+				if change.Name == settingName {
+					taken = append(taken, change)
+				}
+				return change.Name == settingName
+			})
+		}
+		return taken
+	}
+	quotedNames := make([]string, len(schemaNames))
+	for index, name := range schemaNames {
+		quotedNames[index] = types.QuoteIdentifier(name)
+	}
+	saved, outerChanges := h.statement.Settings, takeChanges()
+	return func() error {
+		for _, change := range takeChanges() {
+			if !change.IsLocal {
+				outerChanges = []query.SettingChange{change}
+			}
+		}
+		if outerChanges != nil {
+			h.effects.SettingChanges = append(h.effects.SettingChanges, outerChanges...)
+		}
+		return h.replaceSettings(saved)
+	}, h.replaceSettings(saved.WithValue(settingName, strings.Join(quotedNames, ", ")))
+}

@@ -1,6 +1,7 @@
 package procedural
 
 import (
+	"cmp"
 	"strconv"
 
 	"quorate/internal/postgres/builtin"
@@ -69,17 +70,16 @@ func (f *frame) declareParameters(arguments []query.Value) {
 	}
 }
 
-// runOuterBlock refuses a change of the search path that the function's own would hide.
-func (f *frame) runOuterBlock() (transfer, error) {
+// runOuterBlock applies SET search_path, which also holds for the functions and triggers that the body runs.
+func (f *frame) runOuterBlock() (t transfer, err error) {
 	if f.routine.SearchPath == nil {
 		return runBlock(f, &f.routine.block)
 	}
-	searchPath := f.runner.Host.GetChangedSetting("search_path")
-	t, err := runBlock(f, &f.routine.block)
-	if err == nil && f.runner.Host.GetChangedSetting("search_path") != searchPath {
-		err = query.NewSQLError(sqlstate.FeatureNotSupported, "changing search_path in a function with SET search_path is not supported")
+	restore, err := f.runner.Host.SwitchSearchPath(f.routine.SearchPath)
+	if err == nil {
+		t, err = runBlock(f, &f.routine.block)
 	}
-	return t, err
+	return t, cmp.Or(err, restore())
 }
 
 func (f *frame) runBody() error {

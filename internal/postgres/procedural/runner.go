@@ -25,7 +25,7 @@ type Host interface {
 	// BeginWrite must precede each change. Inside a running statement it succeeds only if that is a write.
 	BeginWrite(verb string, isNested bool) error
 	// RunDefinition runs a statement that is no query or write.
-	RunDefinition(sql string, node *ast.Node) error
+	RunDefinition(sql string, node *ast.Node) (rowCount int64, err error)
 	// SetSavepoint follows BeginWrite. EndSavepoint ends the innermost one.
 	SetSavepoint() error
 	EndSavepoint(rollsBack bool) error
@@ -37,8 +37,8 @@ type Host interface {
 	// ApplySettings makes the calls of set_config so far affect names, privileges and formats. The result of SaveSettings undoes that.
 	ApplySettings() error
 	SaveSettings() (restore func() error)
-	// GetChangedSetting returns the latest value of a setting, or "" for its default.
-	GetChangedSetting(name string) string
+	// SwitchSearchPath implements the clause SET search_path of a routine. restore must follow, even after an error.
+	SwitchSearchPath(schemaNames []string) (restore func() error, err error)
 	// SwitchRole makes the statement run as role, or as the session if that is 0.
 	SwitchRole(role catalog.OID) (previous catalog.OID, err error)
 }
@@ -47,16 +47,17 @@ const (
 	// maxCallDepth limits recursion. SQLite's own stack holds fewer calls from inside its statements.
 	maxCallDepth, maxNestedCallDepth = 400, 24
 	// maxCacheEntryCount bounds each cache of a Runner.
-	maxCacheEntryCount = 1024
+	maxCacheEntryCount, maxSearchPathCount = 1024, 16
 )
 
 // Runner runs the routines of one connection. It is not safe for concurrent use.
 type Runner struct {
 	Host Host
 
-	// The caches are valid for one version of a database and one search path.
+	// The caches are valid for one version of a database. A siteKey has the index of its search path.
 	version         uint64
-	searchPath      []catalog.OID
+	searchPaths     [][]catalog.OID
+	searchPathIndex int
 	temporarySchema catalog.OID
 	routines        map[catalog.OID]*compiledRoutine
 	sites           map[siteKey]*site
@@ -101,9 +102,12 @@ func (r *Runner) countWork() error {
 // refreshCaches returns the current scope.
 func (r *Runner) refreshCaches() catalog.Scope {
 	scope := r.Host.GetScope()
-	if r.sites == nil || r.version != scope.Version || r.temporarySchema != scope.TemporarySchema || !slices.Equal(r.searchPath, scope.SearchPath) || max(len(r.sites), len(r.routines), len(r.typeNames)) > maxCacheEntryCount {
-		r.version, r.searchPath, r.temporarySchema = scope.Version, scope.SearchPath, scope.TemporarySchema
+	if r.sites == nil || r.version != scope.Version || r.temporarySchema != scope.TemporarySchema || len(r.searchPaths) > maxSearchPathCount || max(len(r.sites), len(r.routines), len(r.typeNames)) > maxCacheEntryCount {
+		r.version, r.searchPaths, r.temporarySchema = scope.Version, nil, scope.TemporarySchema
 		r.routines, r.sites, r.typeNames = map[catalog.OID]*compiledRoutine{}, map[siteKey]*site{}, map[siteKey]ir.Typed{}
+	}
+	if r.searchPathIndex = slices.IndexFunc(r.searchPaths, func(path []catalog.OID) bool { return slices.Equal(path, scope.SearchPath) }); r.searchPathIndex < 0 {
+		r.searchPathIndex, r.searchPaths = len(r.searchPaths), append(r.searchPaths, scope.SearchPath)
 	}
 	return scope
 }

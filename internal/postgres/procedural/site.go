@@ -22,8 +22,9 @@ import (
 
 // siteKey identifies a fragment or a catalog object. A trigger function is compiled for each of its tables.
 type siteKey struct {
-	origin any
-	table  catalog.OID
+	origin          any
+	table           catalog.OID
+	searchPathIndex int
 }
 
 // site is a compiled fragment.
@@ -121,17 +122,25 @@ func isDefinition(node *ast.Node) bool {
 
 func (f *frame) getScope() catalog.Scope {
 	scope := f.runner.refreshCaches()
-	if f.routine.SearchPath != nil {
+	if f.routine == helperRoutine {
 		scope = scope.NewScope(f.routine.SearchPath)
-		scope.SeesAllExtensions = f.routine == helperRoutine
+		scope.SeesAllExtensions = true
 	}
 	return scope
 }
 
-func (f *frame) compileSite(sql string, stack variableStack, c conversion) (_ *site, err error) {
-	s := &site{resultTypes: c.types, actorKey: f.runner.Host.GetScope().Actor.GetKey()}
-	if s.node, err = scan.Parse(sql); err != nil || isDefinition(s.node) {
-		return s, err
+func (f *frame) compileSite(sql string, stack variableStack, c conversion) (*site, error) {
+	node, err := scan.Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	return f.compileNode(node, stack, c)
+}
+
+func (f *frame) compileNode(node *ast.Node, stack variableStack, c conversion) (*site, error) {
+	s := &site{node: node, resultTypes: c.types, actorKey: f.runner.Host.GetScope().Actor.GetKey()}
+	if isDefinition(node) {
+		return s, nil
 	}
 	context := analyze.Context{Scope: f.getScope(), Types: f.runner.getValues(), Variables: binder{s, stack, f.routine.prefersColumns}}
 	context.ChooseResultTypes = func(columns []ir.Column) []ir.Typed {
@@ -174,11 +183,12 @@ func (set *resultSet) takeRow() (row []query.Value) {
 
 // runCached runs sql, which origin identifies.
 func (f *frame) runCached(origin any, sql string, stack variableStack, c conversion) (set resultSet, err error) {
-	r, key := f.runner, siteKey{origin, f.table}
+	r := f.runner
 	if err := r.Host.ApplySettings(); err != nil {
 		return set, err
 	}
 	r.refreshCaches()
+	key := siteKey{origin, f.table, r.searchPathIndex}
 	s := r.sites[key]
 	if s == nil || s.actorKey != r.Host.GetScope().Actor.GetKey() || !s.isValid(stack, c) {
 		if s, err = f.compileSite(sql, stack, c); err != nil {
@@ -198,13 +208,8 @@ func (f *frame) runSite(s *site, sql string, stack variableStack) (set resultSet
 		return set, query.NewSQLError(sqlstate.FeatureNotSupported, "a change is not allowed in a non-volatile function")
 	}
 	if s.plan == nil {
-		if f.routine.SearchPath != nil || r.writeDepth > 0 {
-			return set, query.NewSQLError(sqlstate.FeatureNotSupported, "a definition in a trigger, or in a function with SET search_path, is not supported")
-		}
-		if err := r.beginWrite("a definition", true); err != nil {
-			return set, err
-		}
-		return set, r.Host.RunDefinition(sql, s.node)
+		set.rowCount, err = f.runDefinition(sql, s.node, stack)
+		return set, err
 	}
 	parameters, queueLength := make([]query.Value, len(s.parameters)), len(r.queue)
 	readsBuffer := false
@@ -322,7 +327,11 @@ func (f *frame) evaluateAsVariable(name string, expression *fragment) (variable,
 
 // resolveTypeName returns the type of a declaration.
 func (f *frame) resolveTypeName(typeName *fragment) (resolved ir.Typed, err error) {
-	scope, key := f.getScope(), siteKey{typeName, f.table}
+	if err := f.runner.Host.ApplySettings(); err != nil {
+		return resolved, err
+	}
+	scope := f.getScope()
+	key := siteKey{typeName, f.table, f.runner.searchPathIndex}
 	if cached, isCached := f.runner.typeNames[key]; isCached {
 		return cached, nil
 	}

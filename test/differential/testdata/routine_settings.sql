@@ -1,4 +1,4 @@
--- A call of set_config affects the later statements of a routine.
+-- A call of set_config, and SET search_path, affect the later statements of a routine and those that it runs.
 CREATE SCHEMA tenant;
 CREATE TABLE tenant.item (id int);
 CREATE TABLE item (id int);
@@ -14,5 +14,18 @@ CREATE FUNCTION format_time(zone text) RETURNS text LANGUAGE plpgsql AS $$ DECLA
 SELECT format_time('Asia/Tokyo'), format_time('America/Lima');
 SELECT '2020-01-01 00:00Z'::timestamptz::text;
 CREATE FUNCTION read_hidden() RETURNS int LANGUAGE plpgsql SET search_path = public AS $$ BEGIN PERFORM set_config('search_path', 'tenant', true); RETURN (SELECT max(id) FROM item); END $$;
--- refused
 SELECT read_hidden();
+CREATE FUNCTION read_last() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(id) FROM item); END $$;
+CREATE TABLE log (id int);
+CREATE FUNCTION fill_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := read_last(); RETURN NEW; END $$;
+CREATE TRIGGER fill_id BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION fill_id();
+CREATE FUNCTION describe_path() RETURNS text LANGUAGE plpgsql SET search_path = tenant, public AS $$ BEGIN RETURN concat_ws(' ', read_last(), current_setting('search_path'), current_schema(), to_regclass('public.item')); END $$;
+SELECT read_last(), describe_path(), read_hidden(), read_last(), current_schema() FROM generate_series(1, 2);
+CREATE PROCEDURE write_log(column_type text) LANGUAGE plpgsql SECURITY DEFINER SET search_path = tenant, public AS $$ BEGIN INSERT INTO log VALUES (0); EXECUTE 'CREATE TABLE created (id ' || column_type || ')'; END $$;
+CALL write_log('int');
+CALL write_log('int');
+DO $$ BEGIN CALL write_log('missing'); EXCEPTION WHEN OTHERS THEN INSERT INTO log VALUES (0); END $$;
+SELECT id, to_regclass('tenant.created') FROM log ORDER BY id;
+CREATE FUNCTION keep_path() RETURNS text LANGUAGE sql SET search_path = '' AS $$ SELECT 1; SELECT current_setting('search_path') || set_config('search_path', 'tenant', false) $$;
+SELECT keep_path();
+SHOW search_path;
