@@ -134,6 +134,13 @@ func (m *Manager) CheckCleanup() error {
 
 // WaitForCleanup returns once the pages that finished jobs have left are free, or with the error of ctx or CheckCleanup.
 func (m *Manager) WaitForCleanup(ctx context.Context) error {
+	if err := m.waitForCurrentCleanups(ctx); err != nil {
+		return err
+	}
+	return m.waitForCurrentCleanups(ctx) // The cleanup of discardSet starts another, which frees the pages.
+}
+
+func (m *Manager) waitForCurrentCleanups(ctx context.Context) error {
 	for pending := m.findJobs(func(j *job) bool { return j.kind == api.JobCleanup }); len(pending) > 0; {
 		if err := m.CheckCleanup(); err != nil {
 			return err
