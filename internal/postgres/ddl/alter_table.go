@@ -23,6 +23,8 @@ func getPass(action *ast.AlterTableCmd) int {
 		return 2
 	case ast.AlterTableType_AT_SetNotNull:
 		return 3
+	case ast.AlterTableType_AT_ValidateConstraint, ast.AlterTableType_AT_AlterConstraint:
+		return 6
 	case ast.AlterTableType_AT_ColumnDefault:
 		if action.Def == nil {
 			return 0

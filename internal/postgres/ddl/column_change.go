@@ -62,7 +62,8 @@ func keepsStoredValues(from, to ir.Typed) bool {
 func convertColumn(c *change, table *catalog.Relation, column *catalog.Column, definition *ast.ColumnDef) {
 	oid, number := table.OID, column.Number
 	former := c.before.FindRelationByOID(oid)
-	if original := former.GetColumn(number); original.Type != column.Type || original.Modifier != column.Modifier {
+	_, isConverted := c.work.conversions[catalog.Reference{OID: oid, Column: number}]
+	if original := former.GetColumn(number); isConverted || original.Type != column.Type || original.Modifier != column.Modifier {
 		fail(sqlstate.FeatureNotSupported, `cannot alter type of column "%s" twice`, column.Name)
 	}
 	checkConvertible(c, table, column)
@@ -89,6 +90,9 @@ func convertColumn(c *change, table *catalog.Relation, column *catalog.Column, d
 		setDefault(c, oid, number, value)
 	}
 	if !isUnchanged || !keepsStoredValues(from, to) {
+		// PostgreSQL converts the stored value, and SQLite generates it again.
+		refuseIf(column.Generated != nil && (from.Modifier >= 0 || c.loadExpression(c.before, former, column.Generated).GetType().Type.OID != from.Type.OID),
+			"changing the type of a generated column that converts the value of its expression")
 		rewriteTable(c, oid)
 		c.work.conversions[catalog.Reference{OID: oid, Column: number}] = lowerExpression(conversion)
 		revalidateColumn(c, oid, number)

@@ -160,7 +160,7 @@ func addKeyIndex(c *change, name string, definition *catalog.Index, options []st
 func isRowidOfEveryRow(c *change, oid catalog.OID, column int) bool {
 	former := c.before.FindRelationByOID(oid)
 	return former != nil && former.Storage != 0 && column <= len(former.Columns) && checkResult(c.Storage.QueryRow(
-		"SELECT 1 FROM "+former.GetSource()+" NOT INDEXED WHERE rowid IS NOT "+catalog.GetColumnStorageName(column)+" LIMIT 1")) == nil
+		emptinessQuery+former.GetSource()+" NOT INDEXED WHERE rowid IS NOT "+catalog.GetColumnStorageName(column)+" LIMIT 1")) == nil
 }
 
 func storeKey(c *change, index *catalog.Relation) {

@@ -196,7 +196,8 @@ func (s storageChange) copyRows(table relationChange) {
 	if len(numbers) == 0 {
 		columns, values = "rowid", []string{"rowid"}
 	}
-	_, err := s.Storage.QueryRow(fmt.Sprintf("INSERT INTO %s (%s) SELECT %s FROM %s NOT INDEXED",
+	// As a definition, the copy can be prepared by a job.
+	err := s.Storage.ExecuteDefinition(fmt.Sprintf("INSERT INTO %s (%s) SELECT %s FROM %s NOT INDEXED",
 		table.after.GetSource(), columns, strings.Join(values, ", "), table.before.GetSource()))
 	switch getSQLiteCode(err) {
 	case codeMismatch:

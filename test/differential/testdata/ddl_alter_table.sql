@@ -105,3 +105,11 @@ DROP TABLE missing;
 DROP INDEX missing;
 ALTER TABLE IF EXISTS missing ADD a int;
 SELECT count(*) FROM pg_class WHERE relnamespace = 'public'::regnamespace;
+CREATE TABLE measured (length int, rounded int GENERATED ALWAYS AS (length / 2.0) STORED, doubled int GENERATED ALWAYS AS (length * 2) STORED, other int);
+INSERT INTO measured (length, other) VALUES (3, 1);
+-- refused
+ALTER TABLE measured ALTER rounded TYPE numeric;
+-- refused
+ALTER TABLE measured ALTER other TYPE int USING other + 1, ALTER other TYPE int;
+ALTER TABLE measured ALTER doubled TYPE text;
+SELECT * FROM measured;
