@@ -155,3 +155,20 @@ func TestLargeBinaryCopyReturnsWhatWasCopiedOut(t *testing.T) {
 		t.Errorf("%s rows equal their source, expected 6000", count)
 	}
 }
+
+func TestKnownBugLargeCopyInATransactionDoesNotLockItsParents(t *testing.T) {
+	url := startPostgresDatabase(t, newTestNode(t))
+	client, observer := connectClient(t, url), connectClient(t, url)
+	executeSQL(t, client, `CREATE TABLE p (kind text PRIMARY KEY); INSERT INTO p VALUES ('fuel'), ('toll');
+		CREATE TABLE t (id int PRIMARY KEY, kind text REFERENCES p, amount numeric, note text)`)
+	executeSQL(t, client, "BEGIN")
+	_, err := copyRows(t, client, formatUploadRows(nil))
+	require.NoError(t, err)
+	executeSQL(t, observer, "SET lock_timeout = '100ms'")
+	_, deleteErr := observer.Exec(t.Context(), "DELETE FROM p WHERE kind = 'toll'")
+	_, commitErr := client.Exec(t.Context(), "COMMIT")
+	if count := queryText(t, observer, "SELECT count(*)::text FROM t WHERE kind NOT IN (SELECT kind FROM p)"); count != "0" {
+		t.Fatalf("%s rows have no parent, expected 0 (DELETE: %v, COMMIT: %v)", count, deleteErr, commitErr)
+	}
+	require.KnownBug(t, "bulk-1", commitErr)
+}
