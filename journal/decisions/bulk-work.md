@@ -60,7 +60,39 @@ which an index refuses, so those builds are left to SQLite.
 `pg_dump` and `pgbench -i` add the key last, and an integer key must become the rowid. The rewrite took 9.7 s for 3 million rows, of a load of 14.2 s.
 A `COPY` into a table without indexes now uses an ascending first column as the hidden rowid, and `ADD PRIMARY KEY` only checks that: 0.5 s, of 3.7 s.
 A unique index in place of the rowid would have been as fast for any order, but would slow every later query by key.
-A dump of a table that has been updated is not in order, and still takes the rewrite.
+A dump of a table that has been updated is not in order. Its copy is built like a unique index whose entries are the new rowid and the new record:
+2.1 µs a row for 4 million rows, where SQLite's `INSERT ... SELECT` took 3.2 to 4.2. It follows no changes, so a write to the table, or another index on it,
+leaves the copy to a long write.
 
 An omitted serial key is predicted from the sequence's stored state, and the last statement draws the values. If they differ, the rows are inserted with
 those drawn, so no value is skipped. For 4 million rows in a transaction, 44 s became 7 s.
+
+## Where the time goes
+
+Profiles of 10 million rows of `charges` (930 MB of CSV), with three nodes and the client on three shared cores:
+
+| Work | CPU |
+|---|---|
+| `COPY`, on the leader that also receives it | 24.6 s, of which 14 s convert text to records |
+| `COPY`, on each follower | 6 s |
+| The scan of an index build | 0.4 µs a row |
+| `.import`, in the shell | 6.6 µs a row, so the client is the limit: 200,000 rows/s, and 86,000 for a typed table |
+| Rows that SQLite inserts | 190,000 rows/s |
+
+[Performance](../../docs/performance.md) has the comparison with PostgreSQL.
+
+## Review
+
+A second model ran 55 cases of `COPY`, 21 with faults and 19 of index builds, and found no wrong result and no damaged file. It found the slow
+catch-up above, and these, which remain:
+
+- [bulk-1](../bugs/bulk-1.md): no locks on parent rows.
+- An error in an index expression during a large `COPY` names no line.
+- A large `COPY` with a deferred foreign key, followed by its parents in the same transaction, took 24 s.
+
+## Not built
+
+- Merging sorted entries into a table that has rows and indexes. Such a load is a long write, which an election starts again.
+- Sorting a load by its integer key. The rewrite above has the parts.
+- A bottom-up build of an index that an interactive transaction creates: SQLite builds it in the private copy first.
+- The loaders of the application benchmark and of the PostgreSQL baseline still use `INSERT ... SELECT`.
