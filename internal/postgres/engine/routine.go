@@ -73,6 +73,9 @@ func (h routineHost) RunSQL(sql string, arguments []query.Value, isNested bool, 
 }
 
 func (h routineHost) BeginWrite(verb string, isNested bool) error {
+	if h.effects != nil && h.findSetting("transaction_read_only") == "on" { // The connection knows only the mode at the start of the statement.
+		return query.NewSQLError(sqlstate.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", verb)
+	}
 	if !isNested {
 		h.Violations.startWrite(true)
 		return h.requestAccess(AccessRows, verb)

@@ -29,3 +29,4 @@ SELECT id, to_regclass('tenant.created') FROM log ORDER BY id;
 CREATE FUNCTION keep_path() RETURNS text LANGUAGE sql SET search_path = '' AS $$ SELECT 1; SELECT current_setting('search_path') || set_config('search_path', 'tenant', false) $$;
 SELECT keep_path();
 SHOW search_path;
+DO $$ BEGIN PERFORM set_config('transaction_read_only', 'on', true); INSERT INTO item VALUES (7); END $$;
