@@ -15,7 +15,7 @@ func (h routineHost) ApplySettings() error {
 	}
 	current := h.statement.Settings
 	for _, change := range h.effects.SettingChanges {
-		if strings.Contains(change.Name, ".") { // The readers of such a setting consult the changes.
+		if strings.ContainsAny(change.Name, ". ") { // The readers of a custom or internal setting consult the changes.
 			continue
 		}
 		if value, exists := current.FindValue(change.Name); !exists || value != h.findSetting(change.Name) {
