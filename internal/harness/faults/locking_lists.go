@@ -17,6 +17,11 @@ func (w *worker) sendAtReadCommitted(ctx context.Context, target *session, route
 		return w.sendAsOneRequest(ctx, target, route, transaction)
 	}
 	return target.runInteractive(ctx, route, func(runStatement statementRunner) error {
+		if target.kind.database == postgresDatabase && w.random.IntN(2) == 0 {
+			if err := w.lengthenLog(runStatement); err != nil {
+				return err
+			}
+		}
 		for index := range transaction.Steps {
 			time.Sleep(chooseDuration(w.random, maxStatementPause))
 			if err := w.runLockingStep(runStatement, &transaction.Steps[index]); err != nil {
@@ -26,6 +31,16 @@ func (w *worker) sendAtReadCommitted(ctx context.Context, target *session, route
 		transaction.CommitStart = w.readClock()
 		return nil
 	})
+}
+
+// lengthenLog makes the transaction follow other commits as a long one does, by applying their rows. It leaves no row.
+func (w *worker) lengthenLog(runStatement statementRunner) error {
+	id := -1 - w.random.Int64N(1<<30)
+	_, err := runStatement(client.NewStatement("INSERT INTO locked_lists VALUES ($1, repeat('x', 20000))", id))
+	if err == nil {
+		_, err = runStatement(client.NewStatement("DELETE FROM locked_lists WHERE id = $1", id))
+	}
+	return err
 }
 
 // sendAsOneRequest cannot observe when a lock is granted.
