@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync/atomic"
 )
 
@@ -30,6 +31,9 @@ func newEnvironmentChooser(seed uint64, isProduction bool, events *slog.Logger) 
 		environment := []string{
 			fmt.Sprintf("GOMAXPROCS=%d", chooseElement(random, processorCounts)),
 			fmt.Sprintf("QUORATE_CACHE_MIB=%d", chooseElement(random, cacheSizesMiB)),
+		}
+		if strings.HasPrefix(nodeID, remoteNodePrefix) {
+			environment = append(environment, "QUORATE_ZONE="+remoteRegion+"/"+nodeID)
 		}
 		events.Info("start process", "node", nodeID, "environment", environment)
 		return environment

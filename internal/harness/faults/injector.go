@@ -62,6 +62,7 @@ var faults = []fault{
 	{"remove-readmit", scopeMembership, 2, (*injector).removeAndReadmit},
 	{"replace", scopeMembership, 2, (*injector).replaceAndRevert},
 	{"interrupt-job", scopeMembership, 2, (*injector).interruptJob},
+	{"switchover", scopeMembership, 1, (*injector).switchAndRevert},
 	{"resize", scopeMembership, 1, (*injector).resizeAndRevert},
 }
 
