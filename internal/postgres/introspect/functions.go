@@ -289,7 +289,7 @@ func implementNames() {
 func implementRowFunctions() {
 	builtin.ImplementRows("pg_available_extensions", func(*builtin.Call, []query.Value) (builtin.RowSource, error) {
 		var rows [][]query.Value
-		for _, available := range catalog.AvailableExtensions {
+		for _, available := range availableExtensions {
 			rows = append(rows, []query.Value{query.NewText(available.Name), query.NewText(available.Version), query.NewText(available.Comment)})
 		}
 		return iterateRows(rows), nil

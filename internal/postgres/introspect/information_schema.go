@@ -55,6 +55,13 @@ func init() {
 			}
 		}
 	})
+	define("user_defined_types", onCatalog, func(b *builder) {
+		for _, composite := range b.listUserRelations(catalog.KindComposite) {
+			b.addRow("user_defined_type_category", "STRUCTURED", "is_instantiable", true)
+			b.setName("user_defined_type", composite, composite.Name)
+		}
+	})
+	define("attributes", onCatalog, addCompositeAttributes)
 	define("sequences", onCatalog, addSequences)
 	define("table_constraints", onCatalog, addTableConstraints)
 	define("key_column_usage", onCatalog, addKeyColumns)
@@ -98,13 +105,29 @@ func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
 		"generation_expression", b.formatText(relation, column.Generated), "is_updatable", relation.Kind == catalog.KindTable)
 	b.setName("table", relation, relation.Name)
 	b.setTypeColumns(dataType, column.Modifier)
-	if collation := b.getCollation(column); collation != 0 && collation != types.Text.CollationOID {
-		b.setColumns("collation_catalog", b.scope.Name, "collation_schema", "pg_catalog", "collation_name", b.scope.ListCollations()[collation])
-	}
+	b.setCollation(column)
 	if column.Identity != "" {
 		s := b.scope.FindRelationByOID(column.IdentitySequence).Sequence
 		b.setColumns("identity_generation", selectValue(column.Identity == catalog.IdentityAlways, "ALWAYS", "BY DEFAULT"), "identity_start", formatInteger(s.Start),
 			"identity_increment", formatInteger(s.Increment), "identity_maximum", formatInteger(s.Max), "identity_minimum", formatInteger(s.Min), "identity_cycle", s.Cycles)
+	}
+}
+
+func (b *builder) setCollation(column *catalog.Column) {
+	if collation := b.getCollation(column); collation != 0 && collation != types.Text.CollationOID {
+		b.setColumns("collation_catalog", b.scope.Name, "collation_schema", "pg_catalog", "collation_name", b.scope.ListCollations()[collation])
+	}
+}
+
+func addCompositeAttributes(b *builder) {
+	for _, composite := range b.listUserRelations(catalog.KindComposite) {
+		for _, column := range composite.ListColumns() {
+			b.addRow("attribute_name", column.Name, "ordinal_position", column.Number, "is_nullable", true, "dtd_identifier", strconv.Itoa(column.Number),
+				"is_derived_reference_attribute", false)
+			b.setName("udt", composite, composite.Name)
+			b.setDataType("attribute_udt", b.scope.GetType(column.Type), column.Modifier)
+			b.setCollation(column)
+		}
 	}
 }
 
@@ -114,10 +137,15 @@ func (b *builder) setTypeColumns(dataType *types.Type, modifier int32) {
 		b.setName("domain", b.scope.FindTypeByOID(dataType.OID), dataType.Name)
 		dataType, modifier = dataType.Base, dataType.BaseModifier
 	}
+	b.setDataType("udt", dataType, modifier)
+}
+
+// setDataType sets data_type, its parameters, and the columns for its name, which start with prefix.
+func (b *builder) setDataType(prefix string, dataType *types.Type, modifier int32) {
 	schema := b.scope.GetTypeSchema(dataType.OID)
 	typeName := selectValue(schema == catalog.SystemSchemaOID, dataType.SQLName, "USER-DEFINED")
-	b.setColumns("data_type", selectValue(dataType.Element != nil, "ARRAY", typeName), "udt_catalog", b.scope.Name,
-		"udt_schema", b.scope.FindSchemaByOID(schema).Name, "udt_name", dataType.Name)
+	b.setColumns("data_type", selectValue(dataType.Element != nil, "ARRAY", typeName), prefix+"_catalog", b.scope.Name,
+		prefix+"_schema", b.scope.FindSchemaByOID(schema).Name, prefix+"_name", dataType.Name)
 	b.setTypeParameters(dataType, modifier)
 }
 

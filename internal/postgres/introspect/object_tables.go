@@ -43,9 +43,9 @@ func init() {
 		}
 	})
 	define("pg_available_extensions", onCatalog, func(b *builder) {
-		for _, available := range catalog.AvailableExtensions {
+		for _, available := range availableExtensions {
 			b.addRow("name", available.Name, "default_version", available.Version, "comment", available.Comment,
-				"installed_version", selectValue(b.scope.FindExtension(available.Name) != nil, available.Version, ""))
+				"installed_version", selectValue(available == proceduralExtension || b.scope.FindExtension(available.Name) != nil, available.Version, ""))
 		}
 	})
 	define("pg_database", onCatalog, func(b *builder) {
@@ -235,3 +235,8 @@ func addFunctions(b *builder) {
 			"proargtypes", argumentTypes, "proargnames", function.ArgumentNames, "prosrc", function.Name)
 	}
 }
+
+// proceduralExtension is installed in every database.
+var proceduralExtension = catalog.AvailableExtension{Name: catalog.LanguageProcedural, Version: "1.0", Comment: "PL/pgSQL procedural language"}
+
+var availableExtensions = append([]catalog.AvailableExtension{proceduralExtension}, catalog.AvailableExtensions...)

@@ -355,6 +355,7 @@ func addDescriptions(b *builder) {
 			b.addRow("objoid", described.oid, "classoid", described.class, "objsubid", described.column, "description", comment)
 		}
 	}
+	addDescription(address{extensionClass, proceduralExtensionOID, 0}, proceduralExtension.Comment)
 	for _, object := range b.objects {
 		header := object.GetHeader()
 		relation, isRelation := object.(*catalog.Relation)

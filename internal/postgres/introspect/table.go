@@ -68,8 +68,7 @@ func define(name string, dependency dependency, addRows func(b *builder)) {
 // such table is empty.
 var emptyViews = strings.Fields(`pg_group pg_policies pg_rules
 	pg_available_extension_versions pg_prepared_xacts pg_seclabels pg_user_mappings pg_stats pg_stats_ext pg_stats_ext_exprs
-	attributes transforms
-	user_defined_types column_options foreign_data_wrapper_options foreign_data_wrappers foreign_server_options foreign_servers
+	transforms column_options foreign_data_wrapper_options foreign_data_wrappers foreign_server_options foreign_servers
 	foreign_table_options foreign_tables user_mapping_options user_mappings`)
 
 func iterateRows(rows [][]query.Value) builtin.RowSource {
