@@ -139,7 +139,7 @@ func (t *trial) maintainMirror(ctx context.Context) (err error) {
 func (t *trial) checkFinalMirror(ctx context.Context) error {
 	expected := map[mirrorKey]string{}
 	for table, column := range mirroredColumns {
-		values, err := t.runUntilAcknowledged(ctx, []client.Statement{{SQL: "SELECT group_concat(id || '=' || coalesce(" + column + ", ''), char(10)) FROM " + table}})
+		values, err := t.runUntilAcknowledged(ctx, []client.Statement{{SQL: "SELECT coalesce(group_concat(id || '=' || coalesce(" + column + ", ''), char(10)), '') FROM " + table}})
 		if err != nil {
 			return err
 		}
