@@ -75,14 +75,9 @@ the analyzer and the lowering take 16%, 11% and 11%, SQLite's compiler 16%, and 
 
 - The choice of a temporary index rests on SQLite's estimates. Statistics from a nearly empty table can still make a join quadratic.
 - The rows between steps are one value of at most 64 MiB. A temporary table would lift that.
-- `ON CONFLICT DO UPDATE ... WHERE false` on a row that the statement inserted succeeds, where PostgreSQL reports 21000.
-- A partial index does not serve a parameter. PostgreSQL plans again with the values.
 - `DISTINCT ON` and `EXCEPT ALL` use `row_number()`, and take 11 to 14 times PostgreSQL's time.
-- PL/pgSQL copies an array at each use. 20,000 appends and reads take 5.9 s, against PostgreSQL's 6 ms.
 - The notices of a statement that fails outside of a transaction block are lost.
-- Statement triggers of a write in `WITH` fire before the row triggers of the main write; PostgreSQL fires them after.
-- `docs/postgres-queries.md` lists the refusals. Applications meet these first: `MERGE`, assigning a subscript of `jsonb` or an
-  array element in PL/pgSQL, `RETURN` bodies, `pg_temp` functions, `TRUNCATE` triggers, numeric `RANGE` offsets, `IS JSON`.
+- `docs/postgres-queries.md` lists the refusals. [The query rewrites](postgres-rewrites.md) and [the regression files](postgres-regression.md) continue this entry.
 
 ## Wrong results that a review found
 
@@ -95,4 +90,4 @@ The generator writes no foreign keys and no functions, so it could not find thes
 | A volatile function in an `INSERT` of several rows missed the earlier rows | SQLite computes all rows first | Refused if the body names the table | One step for each row of `VALUES` would be exact, and is not built |
 | A stable function in an `UPDATE` could see the earlier rows | SQLite computes each row just before it writes it | `FROM (SELECT 1)` if the body names the table | Doing so for every call slows all point updates that call a function |
 
-The test of the body is by name and misses views and `EXECUTE`. An exact one needs the compiled plans of the body.
+The last two were replaced by row plans, which [the entry on the regression files](postgres-regression.md) describes.

@@ -61,7 +61,7 @@ var valueTypes = []*valueType{
 		{U} IS NOT DISTINCT FROM {U}; {U} IN ({U}, {U}, {U}); {U} NOT IN ({U}, {U}); {U} BETWEEN {U} AND {U}; {U} NOT BETWEEN SYMMETRIC {U} AND {U}; {text} LIKE {text};
 		{text} LIKE 'a%'; {text} NOT ILIKE '%B'; {text} ~ '^[a-z]+$'; {int4} = ANY ({int4[]}); {int4} <> ALL ({int4[]}); {text} > ANY ({text[]}::text[]); {int4[]} @> {int4[]};
 		{int4[]} && {int4[]}; {jsonb} @> {jsonb}; {jsonb} ? {text}; ({U}, {int4}) < ({U}, {int4}); ({U}, {text}) = ({U}, {text}); ({U}, {int4}) IN (({U}, {int4}), ({U}, {int4}));
-		({U}, {int4}) IS NOT NULL; {citext}::text = {text}; {citext} LIKE {text}::citext; {int4range} @> {int4}::int4; {inet} << {inet}; {float4} < {float8}; {text} IS JSON`,
+		({U}, {int4}) IS NOT NULL; {citext}::text = {text}; {citext} LIKE {text}::citext; {int4range} && {int4range}; {inet} << {inet}; {float4} < {float8}; {text} IS JSON`,
 		"bool_and({T}); bool_or({T})", "%s"),
 	newValueType("date", "date", "date '2024-02-29'; date '2024-03-10'; date '2023-12-31'; date '1999-01-08'",
 		`{T} + {int4}; {T} - 30; {timestamp}::date; {timestamptz}::date`, extrema, "%s"),

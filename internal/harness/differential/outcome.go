@@ -26,6 +26,8 @@ type Statement struct {
 	IgnoresModifiers bool
 	// IsRefused means that Quorate must fail with SQLSTATE 0A000.
 	IsRefused bool
+	// IsKnownDifference means that the outcomes must differ, until that is fixed.
+	IsKnownDifference bool
 }
 
 // Protocol selects how a statement is sent.

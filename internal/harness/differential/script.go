@@ -39,6 +39,7 @@ func (p *Pair) Run(t testing.TB, statement *Statement) (expected, actual Outcome
 //	-- unordered                 Rows can be tied in the ORDER BY.
 //	-- ignore rows               Only the columns and the command tag must be equal.
 //	-- refused                   Quorate must fail with SQLSTATE 0A000. PostgreSQL does not run the statement.
+//	-- differs                   The outcomes have a difference that the manual lists.
 //	-- parameters: 1 | a | NULL  The values of $1 and so on.
 func (p *Pair) RunScript(t testing.TB, name, script string) {
 	t.Helper()
@@ -61,7 +62,9 @@ func (p *Pair) RunScript(t testing.TB, name, script string) {
 		} else {
 			expected, actual = p.Run(t, statement)
 		}
-		if !expected.Equals(actual) {
+		if isEqual := expected.Equals(actual); isEqual && statement.IsKnownDifference {
+			t.Errorf("%s:%d: %s\nno longer differs: remove its directive, and its entry in the manual", name, lineNumber, sql)
+		} else if !isEqual && !statement.IsKnownDifference {
 			t.Errorf("%s:%d: %s\n%s", name, lineNumber, sql, DescribeDifference(expected, actual))
 		}
 	}
@@ -75,6 +78,8 @@ func parseDirectives(sql, comments string) *Statement {
 			statement.IsUnordered = true
 		case "-- ignore rows":
 			statement.IgnoresRows = true
+		case "-- differs":
+			statement.IsKnownDifference = true
 		case "-- refused":
 			statement.IsRefused = true
 		case "-- parameters":

@@ -78,7 +78,7 @@ func findRelation(s *scope, parts []string) *catalog.Relation {
 func resolveRelation(s *scope, node *ast.RangeVar) *catalog.Relation {
 	s.location = node.Location
 	relation := findRelation(s, slices.DeleteFunc([]string{node.Catalogname, node.Schemaname, node.Relname}, func(part string) bool { return part == "" }))
-	if relation.Kind == catalog.KindIndex {
+	if relation.Kind == catalog.KindIndex || relation.Kind == catalog.KindComposite {
 		fail(sqlstate.WrongObjectType, `cannot open relation "%s"`, relation.Name)
 	}
 	return relation

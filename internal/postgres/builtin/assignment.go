@@ -19,6 +19,9 @@ var (
 	// integer or a text.
 	GetJSONItem = newHelper(15802, "get_json_item", Function{IsStrict: true})
 	SetJSONItem = newHelper(15803, "set_json_item", Function{})
+	// TrackRow takes (number of an execution, rowid, whether the execution has now written the row). It returns the rowid,
+	// or fails with SQLSTATE 21000 if the execution has written the row before. Package engine implements it.
+	TrackRow = newHelper(15809, "track_row", Function{Volatility: Volatile})
 	// CallVariadic takes (argument, ..., array, OID of a scalar function), and passes the elements as further arguments.
 	CallVariadic = newHelper(15804, "call_variadic", Function{Volatility: Stable, NeedsTypes: true})
 )

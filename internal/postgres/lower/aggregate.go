@@ -9,6 +9,13 @@ import (
 )
 
 func renderAggregate(r *renderer, node *ir.Aggregate) string {
+	if node.Function.Name == "regr_count" { // A dispatcher returns NULL without rows.
+		return "coalesce(" + renderAggregateCall(r, node) + ", 0)"
+	}
+	return renderAggregateCall(r, node)
+}
+
+func renderAggregateCall(r *renderer, node *ir.Aggregate) string {
 	if hasIrregularOffset(node.Window) {
 		return renderRangeFrame(r, node)
 	}

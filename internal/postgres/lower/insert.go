@@ -1,11 +1,15 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
@@ -55,7 +59,11 @@ func renderOnConflict(r *renderer, write *ir.Write) string {
 	if conflict.Excluded != nil {
 		refuseConflictSubqueries(r.planner, write)
 		r.placements[conflict.Excluded] = &placement{columns: listColumns("excluded", 1, len(conflict.Excluded.Columns))}
-		action = " DO UPDATE SET " + renderAssignments(r, write.Target, conflict.Assignments) + formatClause("WHERE", renderConflictCondition(r, write))
+		condition := renderConflictCondition(r, write)
+		if mayUpdateTwice(write) {
+			condition = "CASE WHEN " + renderTracking(r, write, false) + " IS NOT NULL THEN " + cmp.Or(condition, "1") + " END"
+		}
+		action = " DO UPDATE SET " + renderAssignments(r, write.Target, conflict.Assignments) + formatClause("WHERE", condition)
 	}
 	return formatConflictClauses(conflict, action)
 }
@@ -69,6 +77,15 @@ func refuseConflictSubqueries(p *planner, write *ir.Write) {
 	if refuseSnapshotReaders(p, write.Target.Relation, expressions); readsTable(p, write.Target.Relation, expressions) {
 		refuseFeature("a subquery on the target table in ON CONFLICT DO UPDATE of several rows")
 	}
+}
+
+// upsertCount numbers the executions of the upserts of several rows.
+var upsertCount atomic.Int64
+
+// renderTracking returns the rowid of the target, and fails if this step has written that row before.
+func renderTracking(r *renderer, write *ir.Write, isWritten bool) string {
+	number := r.addBinding(write, func(*Inputs) (query.Value, error) { return query.NewInteger(upsertCount.Add(1)), nil })
+	return builtin.TrackRow.FormatCall([]string{number, r.placements[write.Target].alias + ".rowid", formatBoolean(isWritten)}, nil)
 }
 
 var secondUpdateFailure = formatRaise(sqlstate.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")

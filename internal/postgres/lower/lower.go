@@ -104,7 +104,9 @@ type planner struct {
 	heldTriggers []*StatementTriggers
 	// bufferedRows holds the results of the queries that have steps of their own.
 	bufferedRows map[*ir.Query]*buffer
-	hoistedCalls map[*ir.Call]buffer
+	// calledWriters holds the volatile routines that the steps so far call between statements of SQLite.
+	calledWriters []*catalog.Routine
+	hoistedCalls  map[*ir.Call]buffer
 	// unindexedTerms holds conditions for which SQLite must not search an index.
 	unindexedTerms []ir.Expr
 	// changes lists what the steps so far have done to each table.

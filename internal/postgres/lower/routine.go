@@ -72,10 +72,16 @@ func visitUnconditionalCalls(roots []ir.Expr, visit func(*ir.Call)) {
 func addCallSteps(r *renderer, call *ir.Call) {
 	p := r.planner
 	arguments := r.addStep(r.formatRowQuery(renderList(r, call.Arguments)), OutputBuffer, false)
-	if p.hoistedCalls == nil {
+	if p.addCalledWriter(call); p.hoistedCalls == nil {
 		p.hoistedCalls = map[*ir.Call]buffer{}
 	}
 	p.hoistedCalls[call] = buffer{step: p.addAction(&RoutineCall{call.Function.OID, arguments}, false), columnCount: 1}
+}
+
+func (p *planner) addCalledWriter(call *ir.Call) {
+	if routine := p.statement.Database.FindRoutineByOID(call.Function.OID); !slices.Contains(p.calledWriters, routine) {
+		p.calledWriters = append(p.calledWriters, routine)
+	}
 }
 
 func (p *planner) addAction(action any, countsRows bool) int {
@@ -102,6 +108,11 @@ func renderRoutineCall(r *renderer, call *ir.Call) string {
 	}
 	for oid := range r.changes {
 		refuseSnapshotReaders(r.planner, r.statement.Database.FindRelationByOID(oid), []ir.Expr{call})
+	}
+	for _, writer := range r.calledWriters {
+		if database := r.statement.Database; function.Volatility == builtin.Stable && mayReadWrites(database, database.FindRoutineByOID(function.OID), writer) {
+			refuseFeature("calling the stable function %s in the statement in which function %s writes a table that it reads", function.Name, writer.Name)
+		}
 	}
 	// The statement must be a write before it starts, for the function to draw from a sequence.
 	if body := strings.ToLower(r.statement.Database.FindRoutineByOID(function.OID).Body); strings.Contains(body, "nextval") || strings.Contains(body, "setval") {

@@ -55,8 +55,20 @@ func mayUseTable(database *catalog.Database, routine *catalog.Routine, table *ca
 
 // namesWrittenTable ignores what triggers and EXECUTE write.
 func namesWrittenTable(database *catalog.Database, routine *catalog.Routine, table *catalog.Relation) bool {
-	return findWord(database, routine, func(previous, word string) bool {
-		return word == table.Name && slices.Contains([]string{"into", "update", "delete", "truncate"}, previous)
+	return findWord(database, routine, func(previous, word string) bool { return word == table.Name && precedesWrittenTable(previous) })
+}
+
+func precedesWrittenTable(word string) bool {
+	return word == "into" || word == "update" || word == "delete" || word == "truncate"
+}
+
+// mayReadWrites reports whether reader names a table that writer names as written.
+func mayReadWrites(database *catalog.Database, reader, writer *catalog.Routine) bool {
+	return findWord(database, writer, func(previous, name string) bool {
+		return precedesWrittenTable(previous) && slices.ContainsFunc(database.ListSchemas(), func(schema *catalog.Schema) bool {
+			table := database.FindRelation(schema.OID, name)
+			return table != nil && mayUseTable(database, reader, table)
+		})
 	})
 }
 

@@ -39,6 +39,13 @@ func (r *renderer) formatRowQuery(values []string) string {
 
 // planRow returns the row plan for values. place makes a renderer read the count values of the row.
 func planRow(p *planner, values []ir.Expr, count int, place func(r *renderer, row []string)) *Plan {
+	var calls []*ir.Call
+	visitUnconditionalCalls(values, func(call *ir.Call) {
+		if isWritingCall(p, call) { // It has run for the earlier rows.
+			p.addCalledWriter(call)
+			calls = append(calls, call)
+		}
+	})
 	body := *p
 	body.plan, body.hoistedCalls = &Plan{}, nil
 	startStep := func() *renderer {
@@ -46,11 +53,9 @@ func planRow(p *planner, values []ir.Expr, count int, place func(r *renderer, ro
 		place(r, row)
 		return r
 	}
-	visitUnconditionalCalls(values, func(call *ir.Call) {
-		if isWritingCall(p, call) {
-			addCallSteps(startStep(), call)
-		}
-	})
+	for _, call := range calls {
+		addCallSteps(startStep(), call)
+	}
 	r := startStep()
 	r.addStep(r.formatRowQuery(renderList(r, values)), OutputBuffer, false)
 	p.plan.IsWrite, p.renderedBytes = p.plan.IsWrite || body.plan.IsWrite, body.renderedBytes

@@ -164,11 +164,6 @@ func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffe
 		w.addSearchStep()
 	}
 	w.addWriteStep()
-	if mayUpdateTwice(write) {
-		r := p.newRenderer()
-		table, columns := renderBuffer(r, w.written, 1)
-		r.addStep("SELECT CASE WHEN count(*) > count(DISTINCT "+columns[0]+") THEN "+secondUpdateFailure+" END FROM "+table, OutputNone, false)
-	}
 	w.recordChange()
 	if write.Returning == nil || isDirect && !options.isMain {
 		return buffer{step: w.written.step, first: 1, columnCount: w.written.columnCount}
@@ -219,11 +214,17 @@ func (w *stagedWrite) addWriteStep() {
 	} else {
 		sql = w.renderFoundWrite(r)
 	}
-	if write.Returning == nil && !w.keepsFormerRows && !mayUpdateTwice(write) {
+	rowid, needsRows := "rowid", write.Returning != nil || w.keepsFormerRows
+	if mayUpdateTwice(write) {
+		rowid = renderTracking(r, write, true)
+	}
+	if needsRows || mayUpdateTwice(write) {
+		sql += renderReturning(r, write, []string{rowid}, w.writtenInputs.expressions)
+	}
+	if !needsRows {
 		r.addStep(sql, OutputNone, w.isMain)
 		return
 	}
-	sql += renderReturning(r, write, []string{"rowid"}, w.writtenInputs.expressions)
 	w.written = buffer{step: r.addStep(sql, OutputBuffer, w.isMain), columnCount: 1 + len(w.writtenInputs.expressions)}
 }
 

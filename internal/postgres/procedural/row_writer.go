@@ -181,11 +181,29 @@ func (w *rowWriter) updateConflictingRow(proposed []query.Value) (former, curren
 	case found == nil:
 		return nil, nil, query.NewSQLError(sqlstate.FeatureNotSupported, "a conflict in several partial indexes is not supported together with triggers")
 	case w.writtenRowids[found[0].Integer()]:
-		return nil, nil, query.NewSQLError(sqlstate.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+		return nil, nil, newSecondUpdateError()
 	case found[1].Integer() == 0:
 		return nil, nil, nil
 	}
 	return w.updateRow(w.UpdateTriggers, found[0], w.UpdatedColumns, found[2:])
+}
+
+func newSecondUpdateError() error {
+	return query.NewSQLError(sqlstate.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+}
+
+// TrackRow implements builtin.TrackRow. Two upserts never overlap, since no function inside one can write.
+func (r *Runner) TrackRow(upsertNumber, rowid int64, isWritten bool) error {
+	if r.upsertNumber != upsertNumber {
+		r.upsertNumber, r.upsertedRowids = upsertNumber, map[int64]bool{}
+	}
+	if r.upsertedRowids[rowid] {
+		return newSecondUpdateError()
+	}
+	if isWritten {
+		r.upsertedRowids[rowid] = true
+	}
+	return nil
 }
 
 func areIdentical(left, right query.Value) bool {

@@ -45,6 +45,9 @@ type triggerState struct {
 	writeDepth int
 	// writeCount counts the statements of routines that have changed tables.
 	writeCount int
+	// upsertedRowids holds the rows that the execution upsertNumber has written.
+	upsertNumber   int64
+	upsertedRowids map[int64]bool
 	// deletions holds the rows whose foreign keys' actions are running.
 	deletions []rowKey
 }

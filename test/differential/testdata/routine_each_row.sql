@@ -30,3 +30,9 @@ TABLE month3;
 SELECT * FROM draw('A') d, counters;
 -- refused
 SELECT id FROM invoices WHERE draw('A') > 0;
+CREATE FUNCTION count_counters() RETURNS bigint STABLE LANGUAGE sql AS $$ SELECT count(*) FROM counters $$;
+SELECT draw('stable' || count_counters());
+-- refused
+SELECT draw('new') - count_counters();
+-- refused
+SELECT draw('new' || count_counters()) FROM invoices;
