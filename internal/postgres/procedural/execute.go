@@ -167,9 +167,17 @@ func runCommandInto(f *frame, s *command) error {
 	if err != nil {
 		return err
 	}
+	if s.into != nil && !s.isDynamic {
+		if d.rowLimit = 1; s.isStrict {
+			d.rowLimit = 2
+		}
+	}
 	set, err := f.runCommand(s, d.conversion)
 	if err != nil {
 		return err
+	}
+	if d.rowLimit > 0 && set.plan != nil && set.plan.Verb == "SELECT" {
+		set.rowCount = min(set.rowCount, d.rowLimit)
 	}
 	if f.rowCount = set.rowCount; !s.isDynamic && set.plan != nil && set.plan.Verb != "CALL" {
 		f.setFound(set.rowCount > 0)

@@ -206,6 +206,9 @@ func addQueryResults(f *frame, rows *command) error {
 		converted = convertToFields(fields)
 		converted.record = resultType
 	}
+	if !f.routine.ReturnsSet { // This is the last statement of a function in SQL.
+		converted.rowLimit = 1
+	}
 	set, err := f.runCommand(rows, converted)
 	if err != nil {
 		return err

@@ -53,6 +53,8 @@ type conversion struct {
 	record ir.Typed
 	// appendsTo is the array that the result is assigned to, or nil.
 	appendsTo *place
+	// rowLimit, unless it is 0, is the number of rows after which a query without LIMIT stops.
+	rowLimit int64
 }
 
 func convertTo(target ir.Typed) conversion { return conversion{types: []ir.Typed{target}} }
@@ -155,6 +157,9 @@ func (f *frame) compileNode(node *ast.Node, stack variableStack, c conversion) (
 	}
 	if err != nil {
 		return nil, err
+	}
+	if q := analyzed.Query; c.rowLimit > 0 && q != nil && q.Limit == nil && (q.Select == nil || q.Select.From != nil) {
+		q.Limit = &ir.Const{Typed: ir.NewTyped(types.Int8), Value: query.NewInteger(c.rowLimit)}
 	}
 	s.isAppendedElement = c.appendsTo != nil && extractAppendedElement(analyzed, s, *c.appendsTo)
 	s.node, s.compute = nil, lower.CompileExpression(analyzed)

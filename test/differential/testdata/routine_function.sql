@@ -173,3 +173,8 @@ DECLARE p boolean := a AND b; q boolean := a OR b; r boolean := NOT a; s boolean
   v boolean := coalesce(a, b); w boolean := x <> 0 AND 1 / x > 0; y boolean := x IS NULL; z boolean := a IS FALSE;
 BEGIN RETURN ARRAY[p, q, r, s, t, u, v, w, y, z]; END $$;
 SELECT test_logic(a, b, x)::text FROM unnest('{t,f,NULL}'::boolean[]) a, unnest('{t,f,NULL}'::boolean[]) b, unnest('{0,1.00,NULL}'::numeric[]) x ORDER BY a, b, x;
+CREATE SEQUENCE drawn;
+CREATE FUNCTION draw_first() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('drawn') FROM generate_series(1, 5) $$;
+CREATE FUNCTION read_first() RETURNS text LANGUAGE plpgsql AS $$ DECLARE a text; b int; c int; n int; BEGIN SELECT nextval('drawn') INTO a FROM generate_series(1, 5); SELECT 6 / (3 - i) INTO b FROM generate_series(1, 5) i; SELECT 2 INTO c UNION SELECT 1 ORDER BY 1; PERFORM draw_first(); SELECT i INTO n FROM generate_series(1, 5) i LIMIT 3; GET DIAGNOSTICS n = ROW_COUNT; RETURN concat_ws(' ', a, b, c, n, currval('drawn')); END $$;
+SELECT read_first();
+DO $$ DECLARE n int; BEGIN SELECT i INTO STRICT n FROM generate_series(1, 5) i; END $$;
