@@ -38,14 +38,15 @@ in the changing session and in each other connection. Both now parse only the ch
 
 | Milliseconds | Before | After | PostgreSQL 18 |
 |---|---|---|---|
-| `ADD COLUMN` or `DROP COLUMN` | 81 | 16 | 2.0 |
-| `COMMENT`, then a read | 138 | 22 | 3.1 |
-| A transaction with four changes and an `UPDATE` | 1,044 | 147 | 6.4 |
-| A change that is rolled back | 124 | 75 | 2.6 |
-| A change, then a list of the tables | 188 | 93 | 10.5 |
+| `ADD COLUMN` or `DROP COLUMN` | 81 | 10 | 2.0 |
+| `COMMENT`, then a read | 138 | 15 | 3.1 |
+| A transaction with four changes and an `UPDATE` | 1,044 | 101 | 6.4 |
+| A change that is rolled back | 124 | 53 | 2.6 |
+| A change, then a list of the tables | 188 | 82 | 10.5 |
+| Creating all tables | 36,500 | 27,400 | 12,400 |
 
 Loading tables on first use was rejected, because SQLite enforces a foreign key only if its child table is loaded. A private connection that has changed the
-schema is still closed, which costs each such transaction one complete load.
+schema is still closed, which costs each such transaction one complete load. The list rebuilds the 10,000 rows of `pg_class`.
 
 Keys exposed two traps in SQLite's search for the terms of an `OR`. It compares the hidden argument column again, which read as NULL and gave no rows, and it unites
 the searches by rowid, so that must not be an ordinal.

@@ -17,8 +17,6 @@ func checkUses(database *catalog.Database, statement *ir.Statement, filled catal
 			if view := source.Relation; view != nil && view.IsUnpopulated && err == nil {
 				err = query.NewSQLError(sqlstate.ObjectNotInPrerequisiteState, `materialized view "%s" has not been populated`, view.Name).
 					WithHint("Use the REFRESH MATERIALIZED VIEW command.")
-			} else if view != nil && view.Kind == catalog.KindComposite {
-				err = query.NewSQLError(sqlstate.WrongObjectType, `cannot open relation "%s", which is a composite type`, view.Name)
 			}
 		},
 		VisitWrite: func(write *ir.Write) {

@@ -11,6 +11,8 @@ CREATE FUNCTION new_job(priority int, OUT result job) LANGUAGE plpgsql AS $$ BEG
 SELECT list_priorities(ARRAY[new_job(4), new_job(5)]);
 SELECT name, priority FROM new_job(6);
 SELECT * FROM job;
+CREATE VIEW jobs AS SELECT * FROM job;
+INSERT INTO job DEFAULT VALUES;
 SELECT to_jsonb(a) - 'udt_catalog' - 'attribute_udt_catalog' FROM information_schema.attributes a WHERE udt_name = 'job' ORDER BY ordinal_position;
 SELECT to_jsonb(t) - 'user_defined_type_catalog' FROM information_schema.user_defined_types t ORDER BY user_defined_type_name;
 ALTER TABLE job ADD extra int;
