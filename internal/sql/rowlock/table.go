@@ -155,6 +155,18 @@ func (t *Table) ReleaseLaterGrants(owner *Owner, grantCount int) {
 	owner.keys = owner.keys[:grantCount]
 }
 
+// ReleaseUnusedGrants releases those of keys that owner has locked exclusively since CountGrants. It must not have changed their rows.
+func (t *Table) ReleaseUnusedGrants(owner *Owner, grantCount int, keys []Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, key := range keys {
+		t.yieldLocked(index)
+		if held := t.locks[key]; held != nil && held.holder == owner && int(held.keyIndex) >= grantCount {
+			t.transferLocked(held)
+		}
+	}
+}
+
 // ReleaseShares releases those of keys that owner holds in a shared mode.
 func (t *Table) ReleaseShares(owner *Owner, keys []Key) {
 	t.mutex.Lock()

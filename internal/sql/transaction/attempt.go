@@ -34,6 +34,8 @@ type attempt struct {
 	hasHiddenInput    bool
 	areChangesSpooled bool
 	conflictingRows   []rowlock.Request
+	// valueLocks is the part of observed.Locks that a write needs besides its rows.
+	valueLocks []rowlock.Request
 	// needsSerializable is the reason for errNeedsSerializable, unless it is due to an outdated version.
 	needsSerializable bool
 }
@@ -192,6 +194,7 @@ func (t *Transaction) handleFailureLocked(run *attempt, err error, discardChange
 // validateAttemptLocked returns nil once the attempt has its locks, and would have the same result on the latest version.
 func (t *Transaction) validateAttemptLocked(run *attempt) error {
 	r := &t.readCommitted
+	t.releaseUnusedValuesLocked(run.observed.Locks)
 	if run.outcome.Error == nil && dependsOnIncrements(run.observed.Repetition) {
 		if err := t.upgradeIncrementsLocked(); err != nil {
 			return err
@@ -211,6 +214,9 @@ func (t *Transaction) validateAttemptLocked(run *attempt) error {
 	}
 	if err := t.waitForConflictingRowsLocked(run.conflictingRows); err != nil {
 		return err
+	}
+	if r.attemptedValues = run.valueLocks; len(run.valueLocks) > 0 && r.statementGrantCount < 0 {
+		r.statementGrantCount = t.manager.database.RowLocks.CountGrants(t.claims.owner)
 	}
 	return t.takeLocksLocked(run.observed.Locks, run.policy)
 }

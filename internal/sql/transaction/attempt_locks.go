@@ -106,5 +106,7 @@ func (t *Transaction) selectRowLocks(run *attempt, isRepeated bool) {
 	for _, key := range values { // The row must keep the key by which the commit finds it.
 		observed.Locks = append(observed.Locks, rowlock.Request{Key: key, Mode: rowlock.ModeShared})
 	}
-	observed.Locks = append(observed.Locks, rows.Others...)
+	if observed.Locks = append(observed.Locks, rows.Others...); run.isWrite {
+		run.valueLocks = observed.Locks[len(observed.Locks)-len(rows.Others):]
+	}
 }

@@ -52,6 +52,10 @@ type readCommitted struct {
 	skipCount          int
 	results            bufferedResults
 	pages              []uint32
+	// attemptedValues holds attempt.valueLocks of the last attempt that has requested its locks. statementGrantCount
+	// precedes the first such request, and is -1 until then.
+	attemptedValues     []rowlock.Request
+	statementGrantCount int
 	// sequenceValues holds what the last successful attempt has drawn. A repetition reuses it, and so leaves no gap.
 	sequenceValues rowid.Log
 }
@@ -111,9 +115,9 @@ func (t *Transaction) failLocked(err error) error {
 // runReadCommittedLocked returns errNeedsSerializable if the statement has had no effect and must run at that level.
 func (t *Transaction) runReadCommittedLocked(statement *query.Statement, results query.ResultWriter) error {
 	r, analysis := &t.readCommitted, syntax.GetAnalysis(statement)
-	r.minSequence, r.skipCount = t.manager.database.Store.Sequence(), 0
+	r.minSequence, r.skipCount, r.statementGrantCount = t.manager.database.Store.Sequence(), 0, -1
 	r.statement, r.changesSchema = statement, (analysis.ChangesSchema || takesStagedRows(statement)) && !t.options.ReadOnly
-	defer func() { r.results.reset(nil, nil); r.statement = nil }()
+	defer func() { r.results.reset(nil, nil); r.statement, r.attemptedValues = nil, nil }()
 	if err := t.checkEpochLocked(); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package transaction
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"quorate/internal/platform/mutation"
@@ -78,6 +79,23 @@ func (t *Transaction) takeLocksLocked(requests []rowlock.Request, policy session
 		}
 	}
 	return t.followGrantLocked(grant)
+}
+
+// releaseUnusedValuesLocked releases the unique values that an earlier attempt has locked and that are not in needed. An insert
+// that has waited for a value may now update or skip the row with that value, whose holder may need the value for FOR UPDATE.
+func (t *Transaction) releaseUnusedValuesLocked(needed []rowlock.Request) {
+	r := &t.readCommitted
+	if len(r.attemptedValues) == 0 {
+		return
+	}
+	unusedKeys := map[rowlock.Key]bool{}
+	for _, request := range r.attemptedValues {
+		unusedKeys[request.Key] = true
+	}
+	for _, request := range needed {
+		delete(unusedKeys, request.Key)
+	}
+	t.manager.database.RowLocks.ReleaseUnusedGrants(t.claims.owner, r.statementGrantCount, slices.Collect(maps.Keys(unusedKeys)))
 }
 
 // waitForConflictingRowsLocked is takeLocksLocked for Session.GetConflictingRows, but keeps none of the locks.
