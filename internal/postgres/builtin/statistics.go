@@ -7,6 +7,7 @@ import (
 	"quorate/internal/postgres/datetime"
 	"quorate/internal/postgres/numeric"
 	"quorate/internal/postgres/types"
+	"quorate/internal/query"
 )
 
 func (t *table) addStatistics() {
@@ -28,7 +29,20 @@ func (t *table) addStatistics() {
 	}
 	t.addAggregate("corr covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy",
 		func(f *Function) Accumulator { return &regression{name: f.Name} })
+	t.matchFunctions("regr_count")[0].NewAccumulator = func() Accumulator { return new(pairCount) }
 }
+
+// pairCount counts the rows without a null. The lowering supplies the result for no rows.
+type pairCount int64
+
+func (p *pairCount) AddRow(_ *Call, a []Value) error {
+	if !isNull(a[0]) && !isNull(a[1]) {
+		*p++
+	}
+	return nil
+}
+
+func (p *pairCount) GetResult(*Call) (Value, error) { return query.NewInteger(int64(*p)), nil }
 
 // exactMoments sums integers or numerics.
 type exactMoments struct {
