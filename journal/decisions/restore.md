@@ -41,6 +41,9 @@ The log spends 10% of the time on compressing pages that are already compressed,
 
 A damaged backup now reaches the staging space before it is refused. Clients see no change, but it supersedes an earlier unfinished restore, and its pages
 pass through the log and the archive. A backup without a trailer is read back from the staged pages and imported like a foreign file.
+A backup that does not fit is refused only once the disks reach their reserve, because its stored size is unknown in advance: 57% for the freight data, and almost nothing for zeros.
+
+Freeing the 9 GB of an aborted load at once stalled every log for 9 s on volumes that discard. An urgent checkpoint now frees at most four segments more than it has written. That has only a unit test.
 
 ## Where the time goes
 
