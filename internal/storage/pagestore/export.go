@@ -185,7 +185,7 @@ func (e *Export) readGroup(group Group, receiverHashes []Hash, verifiesRecords b
 	return nil
 }
 
-// yielder counts the pages that a transfer has compressed or decompressed on one goroutine.
+// yielder counts the pages that a transfer or a checkpoint has compressed or decompressed on one goroutine.
 type yielder int
 
 // countPage lets requests run after every few pages.

@@ -74,7 +74,9 @@ func (e *editor) encodePagesInParallel(version *Version, pages []dirtyPage, resu
 func (e *editor) encodePages(version *Version, pages []dirtyPage, results []encodedBlock) (err error) {
 	var uncachedPositions []int
 	var previousEntries []entry // One for each of uncachedPositions.
+	var work yielder
 	for position, page := range pages {
+		work.countPage()
 		var previous entry
 		if page.key.isWithin(version.baseLimits) {
 			if previous, err = e.store.findEntry(version.base, page.key, 0); err != nil {
@@ -89,6 +91,7 @@ func (e *editor) encodePages(version *Version, pages []dirtyPage, results []enco
 	reader := version.base.openBatchReader(previousEntries, cachedGapBytes)
 	defer reader.release()
 	for index, position := range uncachedPositions {
+		work.countPage()
 		e.encodeBlock(reader, &e.store.deltas, previousEntries[index], e.store.cache.getBuffer(pages[position].index), &results[position])
 	}
 	return nil
