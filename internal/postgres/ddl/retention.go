@@ -55,7 +55,7 @@ func followRetentionColumn(c *change, table *catalog.Relation, column *catalog.C
 func checkRetention(c *change, table *catalog.Relation) {
 	retention := table.GetRetention()
 	switch {
-	case table.Kind != catalog.KindTable || c.Scope.Database.IsTemporary(table):
+	case table.Kind != catalog.KindTable || c.Scope.IsTemporary(table):
 		fail(sqlstate.InvalidParameterValue, `"%s" cannot have a retention, because it is not a permanent table`, table.Name)
 	case retention.Column == "" || retention.Period == "":
 		fail(sqlstate.InvalidParameterValue, `the retention of table "%s" needs both of the parameters %s and %s`,
