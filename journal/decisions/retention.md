@@ -29,4 +29,20 @@ A leader with a clock that is years ahead would delete everything. Each round th
 
 A batch that fails is divided until it has found the row, which is then skipped for a minute. Otherwise one referenced row at the start of the index would stop the expiry.
 
-FIGURES
+## Measurements
+
+Three nodes and the driver had 8 logical processors each of a quiet 32-core AMD EPYC. The table had 2 million rows and three indexes, two of them random,
+and took 8,000 inserts a second on 200 connections. These are ranges of three runs of 5 s, with a share of half of the idle time. No insert failed.
+The target is 40,000 rows/s at 1.5 times the inserts' p99, and **no method reached both**.
+
+| Method | Deleted rows/s | Inserts' p99, ms |
+|---|---|---|
+| None (six runs) | | 3.8–11.1 |
+| Retention, keeping up | 8,100 | 6.5–7.5 |
+| Retention, with a backlog | 18,700–25,900 | 6.0–13.3 |
+| One batched statement | 17,800–19,600 | 6.8–9.4 |
+| `DELETE` of 1,000 rows in a loop, which stays on the writer | 31,000–46,000 | 42–637 |
+| The same with 10,000 rows, as long writes | 9,600–11,300 | 23–26 |
+| The same with 100,000 rows | 29,000–35,000 | 12–16 |
+
+A deleted row takes the writer about 10 µs, and 16 µs in a PostgreSQL database. At 40,000 rows/s that alone is 40% of the writer.

@@ -59,7 +59,18 @@ A write that fails is no longer validated. It has no effect, and its version was
 unique indexes, triggers and cascades. Two clients of long writes run beside one of short writes, half of the seeds with leader changes. Plain SQLite then
 repeats all writes in the order of the log, and must give the same results and rows.
 
-FIGURES
+Seeds 101 to 400 pass. An earlier run found that a leader change could give the client an internal error.
+
+## Cost
+
+10,000 deleted rows with two random indexes touch about 14,000 pages. Each is copied, sent as an image, and later erased at its old number.
+
+| Change | Gain |
+|---|---|
+| 128 MiB of the changed pages stay in memory | The temporary file took half of the time of such a delete, in a profile on a shared machine |
+| Pages are stored and erased in a share of the writer's idle time, not with a pause after each step | From 3,800–5,300 to 9,600–11,300 rows/s in chunks of 10,000, and from 16,000–18,000 to 29,000–35,000 in chunks of 100,000. The inserts' p99 rose from 14–19 to 23–26 ms, and from 9–12 to 12–16 ms |
+
+[retention.md](retention.md#measurements) has the setup.
 
 ## Remaining
 
@@ -67,3 +78,4 @@ FIGURES
 2. A conflict on a row is noticed only after the statement has ended.
 3. A long write starts again after a leader change, so one that outlasts every leader never ends. A batched statement does.
 4. Each changed page travels as an image. A patch against its old number would be a hundredth of that, but a learner replays patches page by page.
+5. Two long writes to different rows of one table slow each other: from 0.5 s alone to a median of 1.4 s and at most 5.9 s, on a shared machine. Not profiled; each applies the other's rows.
