@@ -121,8 +121,8 @@ func describeTransfer(progress snapshot.Progress, elapsed time.Duration) *api.Ca
 	for _, source := range progress.Sources {
 		catchUp.Sources = append(catchUp.Sources, api.CatchUpSource{PeerAddress: source.Address, ReceivedBytes: uint64(source.ReceivedBytes)})
 	}
-	catchUp.RatePerSecond = float64(max(progress.CompletedPages-progress.ResumedPages, 0)*pagestore.PageSize) / elapsed.Seconds()
-	catchUp.SecondsLeft = float64(catchUp.Total-catchUp.Completed) / max(catchUp.RatePerSecond, 1)
+	catchUp.RatePerSecond = float64(progress.FirstPassPages*pagestore.PageSize) / elapsed.Seconds()
+	catchUp.SecondsLeft = float64(max(progress.TotalPages-progress.FirstPassPages, 0)*pagestore.PageSize) / max(catchUp.RatePerSecond, 1)
 	return catchUp
 }
 

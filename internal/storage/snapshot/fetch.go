@@ -73,6 +73,8 @@ type Progress struct {
 	// CompletedPages counts the pages that have been received, reused or found unwritten at least once, and
 	// ResumedPages those of them that an earlier transfer stored.
 	CompletedPages, ResumedPages int64
+	// FirstPassPages counts those that the first pass has finished. Unlike CompletedPages, it waits for their verification.
+	FirstPassPages               int64
 	ReceivedPages, ReceivedBytes int64
 	// Pass counts the passes that have begun, and Passes describes those that have ended.
 	Pass    int
@@ -219,6 +221,9 @@ func (r *receiver) beginPass(ctx context.Context, description pagestore.Descript
 // countGroup adds a stored group to the progress.
 func (r *receiver) countGroup(group *pagestore.IncomingGroup, recordCount int64) {
 	r.progress.ReceivedPages += recordCount
+	if r.progress.Pass == 1 {
+		r.progress.FirstPassPages += int64(group.PageCount)
+	}
 	if group.IsNew() {
 		r.progress.CompletedPages += int64(group.PageCount)
 	}
