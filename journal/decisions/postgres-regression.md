@@ -1,0 +1,77 @@
+# PostgreSQL's regression files, and what they made us build
+
+Status: current
+
+## Problem
+
+The target is that 80% of the valid statements of 39 regression files give PostgreSQL's result, the rest fail, and none
+differs silently. The compiler had not been measured against it, and had three known silent differences.
+
+## Method
+
+The files are those of the commit that stamps 18.6: `boolean`, `text`, `strings`, `int4`, `int8`, `numeric`, `uuid`, `date`,
+`timestamp`, `timestamptz`, `interval`, `enum`, `arrays`, `jsonb`, the six `select` files, `subselect`, `union`, `case`, `join`,
+`aggregates`, `window`, `with`, `insert`, `insert_conflict`, `update`, `delete`, `returning`, `copy2`, `transactions`,
+`create_index`, `foreign_key`, `alter_table`, `sequence` and `identity`. They and their driver stay outside the repository.
+
+Each file gets a new database on both servers, with `test_setup` and the indexes of `onek` and `tenk1`. Each statement goes
+through `differential.Statement.Run`, with a timeout of 4 s. Inside a block, a savepoint undoes an error that only Quorate has.
+If only one server accepts a write or a definition, the driver rebuilds the tables that it names from PostgreSQL's columns,
+constraints and rows. A later difference on such a table counts as not comparable, and stays in the denominator.
+
+| | The same, rebuilt | Not rebuilt | Another result, rebuilt |
+|---|---|---|---|
+| 0.5.0, with an earlier driver (10,992 statements) | 41.4% | | 33 |
+| The compiler before this work (11,145) | 79.1% | 65.7% | 66 |
+| After it, with the new types, functions and definitions of the same days | 87.6% | 84.8% | 83 |
+
+Rebuilding flatters: it turns a refused temporary or partitioned table into a plain one. That is why both figures are given.
+The differences grew because more statements now run. `docs/postgres-queries.md` classifies them; a model read the statements and
+judged the window ties from their data. **The target of no silent difference is missed** by catalog details and by `SHOW`.
+
+The files at the head of the 18 branch crash 18.6 itself. Use those of the release.
+
+## Decisions
+
+| Problem | Options | Choice |
+|---|---|---|
+| `MERGE` | One set-based statement for each action changes the order of rows, so unique keys and triggers would differ | One join packs the action and the values of each row. `RowMerge` writes them one at a time: 50,000 rows take 5 times PostgreSQL's time |
+| A recursive term with a subquery, `DISTINCT`, a window or `LIMIT` | SQLite runs the term for one row at a time. A loop in Go cannot run inside a correlated subquery | The recursive table has one row for each iteration, which holds that iteration's packed rows. With `UNION`, each iteration copies the earlier rows |
+| `RANGE` offsets in months, zoned days, `numeric` or floats | SQLite adds one constant to the key | An aggregate over `CURRENT ROW AND UNBOUNDED FOLLOWING` receives the whole partition, and each removal tells it the current row |
+| Order of writes in `WITH` | All ran first, so `WITH d AS (DELETE ...) INSERT` of the same key succeeded where PostgreSQL fails | A write runs before its reader, and an unread one last. Statement triggers are steps of their own, and fire once |
+| A function that reads the written table | Refusing each function with `EXECUTE` would break working defaults | A row plan computes each row after the previous one is written. The same plan lets a function write for each row |
+| What a function reads and writes | The compiled plans of its body would be exact, but exist only once it runs | The words of the body, through views and other functions. Writes of triggers and of `EXECUTE` are not followed |
+| A conditional upsert that meets its own row | Writing one row at a time needs four statements for each | `TrackRow` keeps the written rowids. 19,500 rows took 48 ms, against 59 ms with the former check afterwards (single runs on a busy machine) |
+
+## Wrong guesses
+
+- "SQLite computes all rows of an `INSERT` first" holds only if the `SELECT` names the table. A stable function saw the earlier rows.
+- The conditional upsert seemed too rare to fix. The generator reached it within 500 new seeds.
+- A new helper reused the OID of a `pgcrypto` function, and silently called that. Helpers of this layer have 15800 to 15899.
+
+## The guard
+
+`FuzzNestedStatements` nests 62 constructs and bounds the allocated bytes. It found that nested `DISTINCT ON` and `WITH TIES` were exponential
+inside SQLite, which copies a flattened subquery to each use, and that repeated operands allocated 2 GiB before the limit on one expression
+applied. The limit now also covers the sum. The fuzzer ran for only 40 s.
+
+Wide statements were quadratic in the analysis, which cannot be canceled: 20,000 sort keys, aggregates, `WITH` queries or `WHEN` clauses each took
+over 6 s. They now have limits or linear code. **30,000 terms with constants still keep SQLite's own compiler busy for over 2.5 s**, beyond a timeout of 1 s.
+
+## Generated statements
+
+| Test | Seeds | Result |
+|---|---|---|
+| `Relational`: joins, subqueries, groups, recursion and writes | 2000 to 2999 | 999 equal. In one, PostgreSQL failed (`WITH TIES`, below). It ran before the last changes to upserts |
+| `GeneratedStatements`: expressions of all types, and writes | 5000 to 5499 | 71,202 equal results, 949 equal errors, 65 refusals, 12 that depend on the order of evaluation, no other difference |
+| `GeneratedStatements` | From 10000, stopped early | The conditional upsert differed silently. It is fixed |
+
+PostgreSQL 18.6 itself failed three times, so the generators avoid or tolerate these: it crashes on `old` or `new` in the test of an `= ANY` subquery in
+`RETURNING`; it reports 21000 for `SELECT max(key) ... WITH TIES`; and it folds `'empty'::int4range @> x` to false where `x` is null.
+
+## Remaining
+
+- A function that writes is still refused in `WHERE`, under `CASE`, in an aggregate, in `RETURNING` and as a lateral source.
+- A function in `SET` that updates the same row causes no error 27000.
+- `xmin`, which Npgsql uses as a concurrency token, and `WHERE CURRENT OF`.
+- `JSON_VALUE` and its relatives cannot be printed, so no view or index can have them.
