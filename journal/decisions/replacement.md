@@ -101,6 +101,22 @@ happens with `O_DIRECT` and with `dd` too.
 Under the rated load, the p99 was 38 / 46 with all voters and 45 / 65 with one missing: 1.2 and 1.4 times, on a noisy baseline. No request
 failed in either load, and both audits passed. A receiver that was killed at 66% resumed 4.23 million pages, and received only the other 2.12 million.
 
+### Full size, on slower hosts
+
+A second set of five machines with 8 cores, 25.8 GB. Two of them lost 3.5 cores to their hosts, and even `quorate bench floor` did not hold the rated load (p99 of 2 to 3 s).
+Four senders delivered only 173 MB/s to one machine, in one test of 5 s. The 11.5 to 13.7 GB of a transfer need **66 to 79 s** at that rate, and several were faster, so the link varied.
+
+| Case | Load | To voter, s | What set the pace |
+|---|---|---|---|
+| Eight consecutive wipes, four of them of the leader | Rated; it did not hold | 48, 52, 55, 56, 67, 70, 90, 93 | The first pass took 41 to 80 s, the further ones 3 to 10, and the promotion 2 to 6. Paced for 0 to 15 s |
+| Every disk capped at 125 MiB/s, and another voter stopped | Half | Over 192: a mistake in the script stopped it then, with all groups stored | The limit is 115 s. The p99 was 81–180 / 108–203, against 64–92 / 80–111 before |
+| The same node started again, with uncapped disks: in effect an image of a minute | Half | 31 | Verifying 15 GB took 26 s; 0.8 GB moved |
+| An image of 3.7 minutes | Half | 24 | The leader still had the log, so it replayed that |
+| One follower at 40 Mbit/s from just before the wipe | Half | **107** | **The pacer, for 77 s.** The slow member raised the latency above thresholds that predate it. The same node took 56 s without it |
+
+The runs at half the load had no failed request, and every audit passed. **The target of 42 s was missed on these hosts**, where the link does not allow it; the wipes took 0.7 to 1.3 times the link's
+figure. **The slow source missed its 1.5 times**, at 1.9. A new voter loaded 0.6 to 1.1 million hot pages in 11 to 20 s.
+
 ## Decisions
 
 ### Further passes instead of a replay during the transfer
@@ -182,13 +198,22 @@ It has [its own entry](restore.md).
 for a write stall by 11 ms, during blocked appends. The logs of all four other nodes were stalled at that moment, on a disk that other programs were using; no transfer was running.
 A third build passed 424 in 19 minutes with `--production --clusters 2 --seed 21`.
 
+With the spread transfer, `--clusters 2 --rate 400 -- --max-log-mib 8` passed 100. **Four runs of `--production --clusters 3 --rate 400` on the slower hosts all failed**, none on a lost write or a stale read:
+
+| After replacements | Failure |
+|---|---|
+| 64 and 132 | A needless 40P01 at read committed, which has since been fixed |
+| 205 | A write stall of 2.056 s, during a hung disk and blocked appends. The leader changed within 0.7 s, no transfer was running, and queries had taken over 1 s before the fault |
+| 252, all that it was to do | The final checks exceeded their minute. The evidence was not kept, so the cause is unknown |
+
+The reproducers of a slow source (1.5 s against 1.6), of repeated restarts and of a page that is damaged everywhere pass.
+
 ## Remaining work, in order
 
-1. The p99 during a transfer at the standard size. The pacer sees the leader's mean, first after 0.5 s, and starts without a limit. Try the members' p99 from `placement.Assessment`, a slow start,
-   a limit on computing threads that is separate from the depth of I/O, and less work for each page: a source decodes each record only to verify it (3 µs of about 7), which the receiver repeats.
-2. Restore. From the archive, build the page store in an empty node's data directory (`Coverage.Restore`, whose `StoreGroup` can now run concurrently), start a cluster from it as
-   `recover` does, and let the others fetch it. For a file, pipeline the steps, and send a checksummed backup during its check, which can only warn or repair. One large table is still checked on one thread.
-3. Measure hot pages with shedding, a disk capped at 125 MiB/s, a slow source and an old image at the full size, on hosts whose disks keep their rate. Compile the busy statements before clients arrive.
-4. 1,000 replacements in one run of the fault harness, on a quiet disk.
-5. A source that refuses one damaged page is dropped for 5 s, so two sources with different damage in one group cannot complete it. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting;
+1. The pacer halves the rate for latency that has another cause, as with the slow member above. Its test of three steps is defeated by noise. Let it compare longer paced and unpaced
+   periods, or take new thresholds when a member becomes slow.
+2. The full size on hosts that hold the rated load, with the link measured before each wipe. Repeat the capped disk to its end, and wipe two nodes at once there.
+3. [Restore](restore.md#remaining-work) at the full size.
+4. An old image that the log still covers is replayed at full speed. At the standard size that made 4,600 to 7,000 reads and 700 to 1,250 writes slow, more than a spread transfer does.
+5. Compile the busy statements before clients arrive. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting;
    with `--memory-mib 448` and 358 MiB of data, the receiver's peak was 109 MiB, and a source's rose by 5.

@@ -59,3 +59,12 @@ Single runs.
 On the 32-core machine the nodes used 10 cores. Each spent 1.4 s on the first touch of its cache's memory, on one thread.
 
 A leader that was killed in the middle cost 3 s, and the restore finished on its successor.
+
+## Remaining work
+
+**The target of twice the limit is missed**: three times on one machine, and nothing is measured on separate machines.
+
+1. Measure the full size. By calculation the leader sends four times 15 GB, which takes 150 s at 400 MB/s, where a replacement's limit is 37 s. Only followers that relay
+   entries, or nodes that each read the archive, can remove that factor. Sending the log's compressed records would save a quarter.
+2. A restore from the archive rebuilds the whole state before its upload starts, and uploads it uncompressed.
+3. A foreign file is still spooled, and one table is checked on one thread. Replicating it during its check would save about a third.
