@@ -93,6 +93,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [postgres-partitions](decisions/postgres-partitions.md) | Partitions, inheritance and exclusion constraints | current |
 | [postgres-privileges](decisions/postgres-privileges.md) | Privileges in PostgreSQL databases | current |
 | [postgres-protocol](decisions/postgres-protocol.md) | PostgreSQL protocol: one request for each transaction | current |
+| [postgres-regression](decisions/postgres-regression.md) | PostgreSQL's regression files, and what they made us build | current |
+| [postgres-rewrites](decisions/postgres-rewrites.md) | Query rewrites for PostgreSQL databases | current |
 | [postgres-routines](decisions/postgres-routines.md) | Functions and triggers: an interpreter between statements | current |
 | [postgres-session-objects](decisions/postgres-session-objects.md) | Temporary objects and notifications | current |
 | [postgres-statistics](decisions/postgres-statistics.md) | The leader samples statistics only where their absence is unbounded | current |
@@ -178,6 +180,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [archive7-1](bugs/archive7-1.md) | a diverged disk blocks a cold start without a reason | closed |
 | [archive7-2](bugs/archive7-2.md) | the mount check is inactive during the upgrade from 0.4.0 | closed |
 | [backup-audit](bugs/backup-audit.md) | the audit log reports a failed backup as `ok` | closed |
+| [bulk-1](bugs/bulk-1.md) | a large COPY in a transaction does not lock the parents of its rows | open |
+| [cascade-of-equal-keys](bugs/cascade-of-equal-keys.md) | ON UPDATE CASCADE skips a key that changes to an equal value | open |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
@@ -462,6 +466,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [read-committed-1](bugs/read-committed-1.md) | a transaction with thousands of writes takes quadratic time | closed |
 | [read-committed-2](bugs/read-committed-2.md) | a momentary violation of a deferred foreign key makes the transaction serializable | closed |
 | [read-committed-3](bugs/read-committed-3.md) | a function in a write read an outdated version | closed |
+| [read-committed-4](bugs/read-committed-4.md) | an upsert that had waited caused a needless deadlock | closed |
 | [reads-1](bugs/reads-1.md) | an FTS5 setting survived `ROLLBACK TO` | closed |
 | [rebuild-1](bugs/rebuild-1.md) | a deleted key is generated again after some rebuilds | partly open |
 | [rebuild-2](bugs/rebuild-2.md) | Kysely's introspection missed `AUTOINCREMENT` after a typing marker | closed |
