@@ -54,6 +54,33 @@ were not traced.
 | Replication, of which the disk takes 0.43 | 1.4 | 1.3 |
 | The rest: 27 round trips, and the queue for a thread | About 19 | About 17 |
 
+## Why read committed does not reach three times PostgreSQL
+
+In a PostgreSQL database, with three nodes on 12 threads of a quiet host and three runs, `orders` had 2,351 to 2,545 per s on 128 connections
+and no more on 384. The leader used 3.8 ms of CPU time for a transaction, and its profile is flat:
+
+| Share of the leader | % |
+|---|---|
+| Running statements | 25 |
+| System calls, of which 13 write to clients and 4 read from them | 19 |
+| Preparing the private copy, of which 5 replay the log | 9 |
+| Reading pages | 6 |
+| Writer | 6 |
+| Suspending the copy | 4 |
+| Messages from peers; locks | 3; 2 |
+
+**An estimate of the limit, from profiles on shared cores:** the 27 round trips alone cost 28% of all that PostgreSQL spends on a transaction, so a
+database that did no work would reach 3.6 times its rate. Three times leaves 6% for statements and replication. With one run of each statement
+in SQLite and with replication, the limit is about 1.2 times. Only a cheaper way to use sockets together with compiled access to rows could pass it.
+
+| Option | Result |
+|---|---|
+| A pool of connections for each processor, and reused slices for the log | No measurable gain |
+| 2^18 slots for the versions of changed pages, so that fewer collisions cause a replay | Replay fell from 5.8% to 4.2% |
+| One confirmation for several transactions | Already so: they share a round of heartbeats. Confirmations add latency, and little CPU time |
+| No confirmation for `FOR UPDATE` | Rejected: a deposed leader would reveal a stale row |
+| Keeping a connection's page cache between transactions | At most 4%; not built |
+
 ## Validating a read
 
 | Option | 2 ms query | 20 ms query | Other writes beside the latter | `orders` |
