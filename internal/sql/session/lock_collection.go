@@ -138,17 +138,23 @@ func getFreedValuesKey(rowKey rowlock.Key) rowlock.Key {
 }
 
 // testLock implements sqlite.LockFunctionName. With the name of a table and a rowid, it records the row that has made
-// ON CONFLICT skip another, and returns false.
+// ON CONFLICT skip another, and returns false. A third argument says that DO UPDATE has skipped it, which locks the row.
 func (s *Session) testLock(arguments []query.Value) (isLocked bool) {
 	switch {
-	case len(arguments) != 2 || arguments[0].Kind() != query.KindText:
+	case len(arguments) < 2 || arguments[0].Kind() != query.KindText:
 		return s.locks.skippingQuery != nil && s.isRowLocked(s.locks.skippingQuery, arguments)
 	case s.RecordsValueKeys && s.IsLocked != nil:
-		rowKey := rowchange.ExtendRowKey(hashTableName(codec.AliasString(arguments[0].Bytes())), arguments[1])
-		if request := (rowlock.Request{Key: getFreedValuesKey(rowKey), Mode: rowlock.ModeShared}); !s.isLoggingChanges() {
-			s.ChangedRows.AddOther(request)
-		} else {
+		table := codec.AliasString(arguments[0].Bytes())
+		rowKey := rowchange.ExtendRowKey(hashTableName(table), arguments[1])
+		switch request := (rowlock.Request{Key: getFreedValuesKey(rowKey), Mode: rowlock.ModeShared}); {
+		case len(arguments) > 2:
+			if !s.isPrivateTable(table) {
+				s.ChangedRows.AddOther(rowlock.Request{Key: rowKey, Mode: rowlock.ModeExclusive})
+			}
+		case s.isLoggingChanges():
 			s.addConflictingRow(request)
+		default:
+			s.ChangedRows.AddOther(request)
 		}
 	}
 	return false
