@@ -60,6 +60,10 @@ func renderOnConflict(r *renderer, write *ir.Write) string {
 		refuseConflictSubqueries(r.planner, write)
 		r.placements[conflict.Excluded] = &placement{columns: listColumns("excluded", 1, len(conflict.Excluded.Columns))}
 		condition := renderConflictCondition(r, write)
+		if conflict.Where != nil && condition != "" { // The function locks the skipped row, and returns false.
+			condition = "CASE WHEN " + condition + " THEN 1 ELSE quorate_is_locked('" + write.Target.Relation.GetSource() + "', " +
+				r.placements[write.Target].alias + ".rowid, 1) END"
+		}
 		if mayUpdateTwice(write) {
 			condition = "CASE WHEN " + renderTracking(r, write, false) + " IS NOT NULL THEN " + cmp.Or(condition, "1") + " END"
 		}
