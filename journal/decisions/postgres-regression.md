@@ -46,7 +46,7 @@ The files at the head of the 18 branch crash 18.6 itself. Use those of the relea
 ## Wrong guesses
 
 - "SQLite computes all rows of an `INSERT` first" holds only if the `SELECT` names the table. A stable function saw the earlier rows.
-- The conditional upsert seemed too rare to fix. The generator reached it within 500 new seeds.
+- The conditional upsert seemed too rare to fix. The generator reached it in a run of new seeds.
 - A new helper reused the OID of a `pgcrypto` function, and silently called that. Helpers of this layer have 15800 to 15899.
 
 ## The guard
@@ -63,8 +63,10 @@ over 6 s. They now have limits or linear code. **30,000 terms with constants sti
 | Test | Seeds | Result |
 |---|---|---|
 | `Relational`: joins, subqueries, groups, recursion and writes | 2000 to 2999 | 999 equal. In one, PostgreSQL failed (`WITH TIES`, below). It ran before the last changes to upserts |
-| `GeneratedStatements`: expressions of all types, and writes | 5000 to 5499 | 71,202 equal results, 949 equal errors, 65 refusals, 12 that depend on the order of evaluation, no other difference |
-| `GeneratedStatements` | From 10000, stopped early | The conditional upsert differed silently. It is fixed |
+| `GeneratedStatements`: expressions of all types, and writes | 11000 to 11999 | 143,241 equal results, 1,672 equal errors, 110 refusals, 21 that depend on the order of evaluation |
+
+Seed 11900 left other rows, and both results were valid: two unordered source rows of `ON CONFLICT DO NOTHING` had the same key. The generator now
+avoids that. An earlier run, from seed 10000, found the silent difference of the conditional upsert.
 
 PostgreSQL 18.6 itself failed three times, so the generators avoid or tolerate these: it crashes on `old` or `new` in the test of an `= ANY` subquery in
 `RETURNING`; it reports 21000 for `SELECT max(key) ... WITH TIES`; and it folds `'empty'::int4range @> x` to false where `x` is null.

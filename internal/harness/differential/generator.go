@@ -123,9 +123,10 @@ func (g *expressionGenerator) generateWrite(t table) (sql string) {
 	source, columns := g.generateTableSource()
 	both := slices.Concat(scope, columns)
 	switch choice := g.shape.IntN(12); {
-	case choice >= 10:
-		sql = fmt.Sprintf("MERGE INTO %s USING %s ON %s = %s + 3 WHEN MATCHED AND %s THEN UPDATE SET %s WHEN MATCHED AND %s %% 3 = 0 THEN DELETE WHEN NOT MATCHED AND %s THEN INSERT VALUES (%s + 3%s)",
-			t.name, source, scope[0].sql, columns[0].sql, g.generateCondition(both, 1), g.generateAssignments(t, both), scope[0].sql, g.generateCondition(columns, 1), columns[0].sql, g.generateRow(t, columns))
+	case choice >= 10: // Keys stay below keyCount. Otherwise two source rows of an INSERT could conflict, in an undefined order.
+		sql = fmt.Sprintf("MERGE INTO %s USING %s ON %s = %s + 3 WHEN MATCHED AND %s THEN UPDATE SET %s WHEN MATCHED AND %s %% 3 = 0 THEN DELETE WHEN NOT MATCHED AND %s AND %s + 3 < %d THEN INSERT VALUES (%s + 3%s)",
+			t.name, source, scope[0].sql, columns[0].sql, g.generateCondition(both, 1), g.generateAssignments(t, both), scope[0].sql, g.generateCondition(columns, 1),
+			columns[0].sql, keyCount, columns[0].sql, g.generateRow(t, columns))
 	case choice < 4:
 		if sql = fmt.Sprintf("INSERT INTO %s VALUES (%d%s)", t.name, g.constants.IntN(keyCount), g.generateRow(t, nil)); choice < 2 {
 			sql = fmt.Sprintf("INSERT INTO %s SELECT (%s + %d) %% %d%s FROM %s WHERE %s",
