@@ -467,6 +467,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [read-committed-2](bugs/read-committed-2.md) | a momentary violation of a deferred foreign key makes the transaction serializable | closed |
 | [read-committed-3](bugs/read-committed-3.md) | a function in a write read an outdated version | closed |
 | [read-committed-4](bugs/read-committed-4.md) | an upsert that had waited caused a needless deadlock | closed |
+| [read-committed-5](bugs/read-committed-5.md) | two kinds of statement can get 40001 at read committed | open |
 | [reads-1](bugs/reads-1.md) | an FTS5 setting survived `ROLLBACK TO` | closed |
 | [rebuild-1](bugs/rebuild-1.md) | a deleted key is generated again after some rebuilds | partly open |
 | [rebuild-2](bugs/rebuild-2.md) | Kysely's introspection missed `AUTOINCREMENT` after a typing marker | closed |
