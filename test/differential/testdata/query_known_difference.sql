@@ -5,3 +5,8 @@ CREATE DOMAIN required AS text NOT NULL;
 CREATE TABLE labels (label required);
 -- differs
 INSERT INTO labels SELECT (SELECT label FROM labels);
+CREATE TABLE counters (id integer PRIMARY KEY, total integer, calls integer);
+INSERT INTO counters VALUES (1, 0, 0);
+CREATE FUNCTION count_call(integer) RETURNS integer LANGUAGE sql AS 'UPDATE counters SET calls = calls + 1 WHERE id = $1 RETURNING calls';
+-- differs
+UPDATE counters SET total = count_call(id);
