@@ -66,9 +66,9 @@ through a model-written runner outside this repository, with up to 40 permutatio
 | The same in every permutation | 28 |
 | Their setup uses a feature that is refused | 6 |
 | More waits: a locking clause or a validation against a schema change or table lock | `alter-table-1` to `-3`, `create-trigger` |
-| Fewer waits: a lock mode that only concerns readers, a sequence, a domain, an increment, or `DO UPDATE` whose `WHERE` is false | `deadlock-simple`, `-soft`, `-soft-2`, `sequence-ddl`, `alter-domain-validate`, `eval-plan-qual-resjunk`, `insert-conflict-do-update-3` |
+| Fewer waits: a lock mode that only concerns readers, a sequence, a domain or an increment | `deadlock-simple`, `-soft`, `-soft-2`, `sequence-ddl`, `alter-domain-validate`, `eval-plan-qual-resjunk` |
 | `REPEATABLE READ`, which is validated at the commit here | `read-only-anomaly`, `fk-concurrent-pk-upd`, `lock-update-traversal` |
-| A statement that has waited sees a newer row | `lock-committed-update`, `lock-update-delete` |
+| A statement that has waited sees a newer row | `lock-committed-update`, `lock-update-delete`, `insert-conflict-do-update-3` |
 | Plans, or the order in which the runner noticed two answers | `merge-join`, `deadlock-hard`, `tuplelock-upgrade-no-deadlock` |
 
 Only the first three differing permutations of each were read. `ALTER SEQUENCE` in a block got 40001 after a concurrent `nextval`.
@@ -76,4 +76,4 @@ Only the first three differing permutations of each were read. `ALTER SEQUENCE` 
 ## Remaining
 
 [long-transactions.md](long-transactions.md) covers long, large and schema-changing transactions, and [sql.md](../../docs/sql.md#differences-from-postgresql) lists the
-differences. The most useful next steps are a lock for `DO UPDATE` whose `WHERE` is false, and a weaker table lock for `FOR UPDATE`.
+differences. The most useful next steps are [read-committed-5](../bugs/read-committed-5.md) and a weaker table lock for `FOR UPDATE`.

@@ -18,3 +18,28 @@ func TestInsertThatHasWaitedReleasesTheValueThatItDoesNotInsert(t *testing.T) {
 		other.mustCommit()
 	}
 }
+
+func TestUpsertLocksTheRowThatItsConditionRejects(t *testing.T) {
+	t.Parallel()
+	const release, acquire = "UPDATE lease SET holder = NULL", "INSERT INTO lease VALUES ('a', 2) ON CONFLICT (name) DO UPDATE SET holder = 2 WHERE lease.holder IS NULL RETURNING holder"
+	for _, test := range []struct{ first, second, expectedHolder string }{{release, acquire, "2"}, {acquire, "UPDATE lease SET holder = 3", "3"}} {
+		for _, isRequest := range []bool{false, true} {
+			node := newTestNode(t)
+			d := node.CreateDatabase("shop", "CREATE TABLE lease (name text PRIMARY KEY, holder int)", "INSERT INTO lease VALUES ('a', 1)")
+			first, second := node.beginReadCommitted(), node.beginReadCommitted()
+			first.runPostgres(d, test.first)
+			isWaiting, getResult := node.startCall(func() string {
+				if isRequest {
+					return d.MustRun(test.second)
+				}
+				return second.runPostgres(d, test.second)
+			})
+			first.mustCommit()
+			getResult()
+			second.mustCommit()
+			if holder := d.MustRun("SELECT holder FROM lease"); !isWaiting || holder != test.expectedHolder {
+				t.Errorf("%+v, isRequest %t: isWaiting = %t, holder = %s", test, isRequest, isWaiting, holder)
+			}
+		}
+	}
+}
