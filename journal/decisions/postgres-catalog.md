@@ -60,7 +60,9 @@ lock, and its repeated runs reuse the result. The longest stall is 16 ms. A firs
 ## Other measurements
 
 - `BenchmarkPointStatements` on three cores, beside the database `quorate`: an update takes 3.8 against 3.4 µs, and an insert 2.9 against 2.1 µs. In the main job,
-  `Session.Run` is 29% against 27% of the leader's profile, and 20% against 16% with only writes. Throughput on the shared machine varied by more than that.
+  `Session.Run` is 29% against 27% of the leader's profile, and 20% against 16% with only writes. Five alternating closed-loop runs of 8 s, with three nodes
+  and the generator on three cores of a busy machine and 50,000 shipments, gave a median of 20,400 requests a second (18,425 to 21,424) against 21,144 (18,100 to 24,459).
+  That spread cannot confirm the target of 5%: repeat `quorate bench --database postgres` on a quiet host.
 - `pgbench -i -s 10` on one node takes 10.5 s. `COPY` costs 2.3 µs a row, but runs in the transaction, then on the writer until that gives up, and then as a job.
   Turning the primary key into the rowid takes 3.5 s, of which 2 s is an abandoned attempt on an idle writer.
 - pgbench's TPC-B script on three nodes that share three cores with it, through a follower, 8 clients, scale 5: 535 to 612 transactions a second. With the leader
