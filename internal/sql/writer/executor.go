@@ -76,13 +76,12 @@ type executor struct {
 	changesetCount uint64
 	live           livePages
 
-	epoch          *Epoch
-	jobRecords     database.Records
-	jobDatabase    JobDatabase
-	observer       rowObserver
-	slowStatements slowStatements
-	stagingOwner   *Staging
-	commandCount   uint64
+	epoch        *Epoch
+	jobRecords   database.Records
+	jobDatabase  JobDatabase
+	observer     rowObserver
+	stagingOwner *Staging
+	commandCount uint64
 	// pendingHashes caches the request hash of each idempotency key in jobRecords. It is nil after they change.
 	pendingHashes map[string]uint64
 	// trackedTables caches Head.ListTrackedTables in the same way.
