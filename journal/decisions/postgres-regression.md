@@ -62,7 +62,7 @@ over 6 s. They now have limits or linear code. **30,000 terms with constants sti
 
 | Test | Seeds | Result |
 |---|---|---|
-| `Relational`: joins, subqueries, groups, recursion and writes | 2000 to 2999 | 999 equal. In one, PostgreSQL failed (`WITH TIES`, below). It ran before the last changes to upserts |
+| `Relational`: joins, subqueries, groups, recursion and writes | 20000 to 20999 | No difference |
 | `GeneratedStatements`: expressions of all types, and writes | 11000 to 11999 | 143,241 equal results, 1,672 equal errors, 110 refusals, 21 that depend on the order of evaluation |
 
 Seed 11900 left other rows, and both results were valid: two unordered source rows of `ON CONFLICT DO NOTHING` had the same key. The generator now
