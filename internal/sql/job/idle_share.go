@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A job may occupy the writer for half of the time that other writes leave, but at least for minWriterShare of all.
-	minWriterShare = 0.05
+	// A job may occupy the writer for idleTimeShare of the time that other writes leave, but at least for minWriterShare of all.
+	idleTimeShare, minWriterShare = 0.75, 0.05
 	// maxPauseCredit is the part of a late start that the next pauses make up for. Timers are coarser than steps.
 	maxPauseCredit = time.Millisecond
 )
@@ -42,7 +42,7 @@ func (s *idleShare) recordCommit(step *sharedStep) {
 }
 
 func (s *idleShare) getShare() float64 {
-	return min(max(float64(s.availableTime)/float64(max(s.elapsedTime, 1))/2, minWriterShare), 0.5)
+	return max(idleTimeShare*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare)
 }
 
 // waitForSharedSteps returns once at most remainingCount steps of runSharedStep have not committed.
