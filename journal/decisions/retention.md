@@ -31,18 +31,28 @@ A batch that fails is divided until it has found the row, which is then skipped 
 
 ## Measurements
 
-Three nodes and the driver had 8 logical processors each of a quiet 32-core AMD EPYC. The table had 2 million rows and three indexes, two of them random,
-and took 8,000 inserts a second on 200 connections. These are ranges of three runs of 5 s, with a share of half of the idle time. No insert failed.
-The target is 40,000 rows/s at 1.5 times the inserts' p99, and **no method reached both**.
+Three nodes and the `stress` driver had 8 logical processors each of a quiet 32-core AMD EPYC. The table had 2 million rows and three indexes, two of them random,
+and took 8,000 inserts a second on 200 connections. Each cell has three runs of 6 s; a loop's rate counts whole chunks. No insert failed.
+The target is 40,000 rows/s at 1.5 times the inserts' p99 of the same run, and misses are bold.
 
 | Method | Deleted rows/s | Inserts' p99, ms |
 |---|---|---|
-| None (six runs) | | 3.8–11.1 |
-| Retention, keeping up | 8,100 | 6.5–7.5 |
-| Retention, with a backlog | 18,700–25,900 | 6.0–13.3 |
-| One batched statement | 17,800–19,600 | 6.8–9.4 |
-| `DELETE` of 1,000 rows in a loop, which stays on the writer | 31,000–46,000 | 42–637 |
-| The same with 10,000 rows, as long writes | 9,600–11,300 | 23–26 |
-| The same with 100,000 rows | 29,000–35,000 | 12–16 |
+| None | | 3.4, 4.9, 7.7 |
+| Retention with a backlog | 62,700, 45,800, 49,700 | **6.0**, **8.3**, 5.6 |
+| One batched statement | 45,800, **36,200**, **32,900** | 4.2, 4.3, 5.3 |
+| `DELETE` of 1,000 rows in a loop | 56,300, 56,000, 48,200 | **37, 22, 57** |
+| The same with 10,000 rows | **15,000** in each | **24, 26, 24** |
+| The same with 100,000 rows | 50,000 in each | **9.2**, **12.2**, 10.7 |
 
-A deleted row takes the writer about 10 µs, and 16 µs in a PostgreSQL database. At 40,000 rows/s that alone is 40% of the writer.
+The freight mix ran at the rated load on five nodes with 1.1 GB, for 54 s with three replacements, one of them of a killed leader. Beside the expiry of 7,900 rows a second
+from another table, the p99 was 0.59 ms for reads and 3.49 ms for writes; without it, 0.60 and 3.90 ms. That is one run each.
+
+On two nodes of a shared machine, 2,000 rows a second were inserted into a PostgreSQL database and expired after 120 s. From minute 5 to 48, the database stayed at 58 to 59 MiB,
+and a node's directory between 137 and 242 MiB.
+
+A deleted row takes the writer about 10 µs, and 16 µs in a PostgreSQL database. A chunk of 1,000 rows therefore stays on the writer, and one of 10,000 becomes a long write.
+
+| Tried | Result |
+|---|---|
+| Half of the writer's idle time instead of three quarters | A retention deleted 33,800 rows/s and a batched statement 27,300, at the same p99, in one run |
+| Running a statement as a long write at once if it has recently delayed others for 7 ms | With chunks of 1,000 the inserts' p99 fell from 51 to 27 ms, but the rate from 34,500 to 5,500 rows/s (one run on a shared machine, 1,500 inserts a second). Such a loop would fall behind, so it was dropped |

@@ -70,7 +70,7 @@ Seeds 101 to 400 pass. An earlier run found that a leader change could give the 
 | 128 MiB of the changed pages stay in memory | The temporary file took half of the time of such a delete, in a profile on a shared machine |
 | Pages are stored and erased in a share of the writer's idle time, not with a pause after each step | From 3,800–5,300 to 9,600–11,300 rows/s in chunks of 10,000, and from 16,000–18,000 to 29,000–35,000 in chunks of 100,000. The inserts' p99 rose from 14–19 to 23–26 ms, and from 9–12 to 12–16 ms |
 
-[retention.md](retention.md#measurements) has the setup.
+These are ranges of three runs of 5 s with half of the idle time. [retention.md](retention.md#measurements) has the setup and the current figures.
 
 ## Remaining
 
