@@ -13,8 +13,9 @@ A driver outside the repository ran 149 queries of the kind that applications an
 It used the loopback interface, PostgreSQL 18.6 without JIT and parallel workers, the best of up to 5 runs, and a timeout of 3 s.
 The machine was shared and busy, so only large ratios are reliable. The worst ratio was fixed first.
 
-The geometric mean went from 2.75 to 1.71 times PostgreSQL's time after the first rewrites. **That figure is tuned**: the rewrites
-were written for these queries. 76 other queries, written afterwards, took 1.62 times before their own fixes. Neither set was timed again at the end.
+The geometric mean went from 2.75 to 1.44 times PostgreSQL's time, in one pass each; the last used up to 9 runs, at a load average of 38.
+A timeout counts as 3 s: one query reached it only on Quorate, and two on both servers. **That figure is tuned**: the rewrites
+were written for these queries. 76 other queries, written afterwards, took 1.62 times before their own fixes.
 
 | Query | Before, as a multiple of PostgreSQL's time | Rewrite |
 |---|---|---|
@@ -50,6 +51,7 @@ Another engineer found it, and the generators did not. It is fixed and has a dif
 | A join on an indexed key with few values, and on a second key without an index | Quadratic |
 | `DISTINCT ON ... LIMIT`, which reads all groups | 416 |
 | An aggregate over a join with a table that a `WITH` query has just written | 290 |
-| A range on one index with `ORDER BY id LIMIT n`; a partial index that competes with an ordered one | 25 |
-| `EXCEPT ALL` | 15 to 23 |
+| A range on one index, a join or an `IN` subquery with `ORDER BY id LIMIT n`; a partial index that competes with an ordered one | 24 to 92 |
+| `EXCEPT ALL`; a self-join on two keys, one an array | 15 to 24 |
+| `CUBE` over a join | About 6, and the timeout in the last pass |
 | Joins without indexes, which the vectorized executor (issue 47) is for | 3 to 8 |
