@@ -206,14 +206,18 @@ With the spread transfer, `--clusters 2 --rate 400 -- --max-log-mib 8` passed 10
 | 205 | A write stall of 2.056 s, during a hung disk and blocked appends. The leader changed within 0.7 s, no transfer was running, and queries had taken over 1 s before the fault |
 | 252, all that it was to do | The final checks exceeded their minute. The evidence was not kept, so the cause is unknown |
 
+A later build failed the same limit after 258, with 2.2 s, in `--production --clusters 2` on four cores. Connections were blocked, the first election took 1.2 s, and the new leader
+resigned because no quorum stored its entries. No transfer was running, and queries had again taken over 1 s before the fault. Whether only the overload causes these stalls is not known.
+
 The reproducers of a slow source (1.5 s against 1.6), of repeated restarts and of a page that is damaged everywhere pass.
 
 ## Remaining work, in order
 
-1. The pacer halves the rate for latency that has another cause, as with the slow member above. Its test of three steps is defeated by noise. Let it compare longer paced and unpaced
+1. 1,000 replacements in one passing run of the fault harness, and the cause of the stalls above.
+2. The pacer halves the rate for latency that has another cause, as with the slow member above. Its test of three steps is defeated by noise. Let it compare longer paced and unpaced
    periods, or take new thresholds when a member becomes slow.
-2. The full size on hosts that hold the rated load, with the link measured before each wipe. Repeat the capped disk to its end, and wipe two nodes at once there.
-3. [Restore](restore.md#remaining-work) at the full size.
-4. An old image that the log still covers is replayed at full speed. At the standard size that made 4,600 to 7,000 reads and 700 to 1,250 writes slow, more than a spread transfer does.
-5. Compile the busy statements before clients arrive. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting;
+3. The full size on hosts that hold the rated load, with the link measured before each wipe. Repeat the capped disk to its end, and wipe two nodes at once there.
+4. [Restore](restore.md#remaining-work) at the full size.
+5. An old image that the log still covers is replayed at full speed. At the standard size that made 4,600 to 7,000 reads and 700 to 1,250 writes slow, more than a spread transfer does.
+6. Compile the busy statements before clients arrive. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting;
    with `--memory-mib 448` and 358 MiB of data, the receiver's peak was 109 MiB, and a source's rose by 5.
