@@ -50,7 +50,7 @@ func (c *connection) appendTextRow(pairs ...string) {
 	var description pgproto3.RowDescription
 	var row pgproto3.DataRow
 	for ; len(pairs) > 0; pairs = pairs[2:] {
-		description.Fields = append(description.Fields, pgproto3.FieldDescription{Name: []byte(pairs[0]), DataTypeOID: uint32(types.Text.OID), DataTypeSize: -1, TypeModifier: -1})
+		description.Fields = append(description.Fields, pgproto3.FieldDescription{Name: []byte(pairs[0]), DataTypeOID: types.Text.OID, DataTypeSize: -1, TypeModifier: -1})
 		if row.Values = append(row.Values, nil); pairs[1] != "" {
 			row.Values[len(row.Values)-1] = []byte(pairs[1])
 		}

@@ -101,7 +101,7 @@ func (t *table) addPostgresColumns(database *catalog.Database, relation *catalog
 	for index, column := range columns {
 		dataType := database.GetType(column.Type)
 		added := change.Column{
-			Name: column.Name, Number: column.Number, Type: dataType.FormatName(types.Modifier(column.Modifier)), TypeOID: column.Type,
+			Name: column.Name, Number: column.Number, Type: dataType.FormatName(column.Modifier), TypeOID: column.Type,
 			Modifier: column.Modifier, ValueTypeOID: dataType.GetBase().OID, IsKey: key != nil && slices.Contains(key.Columns, column.Number),
 		}
 		if dataType.OID >= catalog.FirstUserOID {
