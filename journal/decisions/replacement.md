@@ -206,8 +206,8 @@ With the spread transfer, `--clusters 2 --rate 400 -- --max-log-mib 8` passed 10
 | 205 | A write stall of 2.056 s, during a hung disk and blocked appends. The leader changed within 0.7 s, no transfer was running, and queries had taken over 1 s before the fault |
 | 252, all that it was to do | The final checks exceeded their minute. The evidence was not kept, so the cause is unknown |
 
-A later build failed the same limit after 258, with 2.2 s, in `--production --clusters 2` on four cores. Connections were blocked, the first election took 1.2 s, and the new leader
-resigned because no quorum stored its entries. No transfer was running, and queries had again taken over 1 s before the fault. Whether only the overload causes these stalls is not known.
+A later build failed the same limit after 258, with 2.2 s, in `--production --clusters 2` on four cores. The leader's connections were blocked, and the election, which took 1.2 s, chose the node
+whose appends were blocked by a second fault. That node resigned 1.3 s later. So two faults in series can exceed the limit on any machine. No transfer was running.
 
 The reproducers of a slow source (1.5 s against 1.6), of repeated restarts and of a page that is damaged everywhere pass.
 
