@@ -54,9 +54,24 @@ were not traced.
 | Replication, of which the disk takes 0.43 | 1.4 | 1.3 |
 | The rest: 27 round trips, and the queue for a thread | About 19 | About 17 |
 
-## Why read committed does not reach three times PostgreSQL
+## Read committed against PostgreSQL 18
 
-In a PostgreSQL database, with three nodes on 12 threads of a quiet host and three runs, `orders` had 2,351 to 2,545 per s on 128 connections
+Three nodes of each system shared 12 threads of a 32-thread AMD EPYC virtual machine, and the driver had 16. Both committed on a majority, in a PostgreSQL database, and neither retried.
+Each figure is the median and range of three consecutive runs, of 8 s for `orders` and otherwise 3 s. The number of connections was not tuned. The host took up to 1.5 cores, so the ranges are wide.
+
+| Per s | Quorate | PostgreSQL 18.6 | Ratio | Target |
+|---|---|---|---|---|
+| `orders`, 128 connections | 2,861 (2,742 to 3,060) | 4,155 (3,525 to 4,866) | **0.69** | 3 |
+| `read-then-insert`, 32 | 4,159 (3,923 to 4,185) | 4,540 (4,510 to 4,564) | **0.92** | 1 |
+| `queue`, 32 | 2,240 (2,176 to 2,315) | 2,173 (2,067 to 2,409) | 1.03 | 1 |
+| `report-then-write`, 8 | 2,238 (1,618 to 2,474) | 2,679 (2,367 to 2,701) | **0.84** | 1 |
+
+In the same setting, serializable `orders` in the database `quorate` had 4,613 (4,523 to 4,873) on 64 connections in runs of 5 s, and 0.5.0 had 4,783 (4,729 to 5,080).
+That is 4% less, with overlapping ranges. It is also 1.6 times the rate at read committed, so the gap between the two paths is the first thing to close.
+
+### Why three times is out of reach
+
+On another quiet host with the same layout, `orders` had 2,351 to 2,545 per s on 128 connections
 and no more on 384. The leader used 3.8 ms of CPU time for a transaction, and its profile is flat:
 
 | Share of the leader | % |
