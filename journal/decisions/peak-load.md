@@ -55,3 +55,14 @@ threads are themselves 4 to 7 ms late at p99, with seven processors idle, so thr
 fewer and busier threads in both programs, and a run with the clients on another machine.
 
 A run of 12 s directly after a start is a different problem: the leader's writer then misses pages, and writes wait 13 ms for it at the median.
+
+## At the standard size, under churn
+
+On 2 GB and a quiet host, runs of 36 s with two replacements hold the rate, on 27 of 32 cores. The p99 is 35 / 54, and 143 / 164 with 0.5 stolen cores.
+
+- A follower takes 100 µs for a request: 23% in SQLite and the store, 20% in the client's two socket calls, 11% in the pool, 8% in checkpoints, 7% for peers and 5% in applying. No part is large enough to halve it.
+- The generator takes 33 µs of a request in the kernel, and 5% of the leader's time was contention on the mutex of epoll.
+- The writer needs 29 µs for each write on this data, so it is at least 70% busy. With its preemptions on a full machine, that is the queue of the writes.
+
+We tried to save wakeups: on a full host, an idle worker slept for 50 µs without watching the sockets. That freed about one core, and gave 43 / 89 and 48 / 105. It was three lines, and is not committed.
+The next steps are clients on another machine, which returns a sixth of this one, and less work for each write on the writer.

@@ -114,7 +114,7 @@ caused a transfer at 16 ms of delay. When that node was made leader again, the f
 
 ## What remains
 
-1. **The ratio of 1.5 is shown only at a fourteenth of the rated load**, for want of quiet machines. `quorate bench` needs faults of its own (a delaying proxy, a CPU limit), to measure it at the rated load on one host.
+1. [At the rated load](../../docs/performance.md#clients-on-all-nodes), delay and a stopped follower meet the ratio within 5 s, and a stopped leader after 6. **Loss is shown only at a fourteenth of that load**: the quiet host lacked `nft`. A throwaway script routed the node's address through a delaying TUN device, which could drop packets too. `quorate bench` has no such faults of its own.
 2. A shortage of processors is detected late: Linux favours a thread that has slept, and the probes are such threads.
 3. A follower whose disk only reads slowly is noticed through its applier's misses alone. The time of readers' misses includes backups and snapshots, so we left it out.
 4. A pool returns only as its connections expire, and the Go client ignores `client_share`.

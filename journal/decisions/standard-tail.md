@@ -44,3 +44,36 @@ After the first four, a run of 30 s without churn and with 0.3 stolen cores had 
 - **The kernel's run queues.** In a trace of 3 s, 99% of all wakeups ran within 0.1 ms. The threads that stalled were running, as the guest saw it.
 - **Filling the heap with garbage until its first collection**, so that later allocations find resident pages (commit "memory: add the population of the heap"). In three alternating
   runs on a quiet host, slow reads during transfers rose from 1.1–1.3% to 2.5–3.1%. It took 20 s, so failovers still met new pages, and the collection then fell among the requests.
+- **Applying on a follower outside its one worker**, which the applier keeps for a tenth of the time. Switched within a run, slow writes were 0.20% against 0.18%. Not committed.
+
+## The heap's reserve
+
+In a storm of connections, the largest lock wait was the runtime's pool of stacks, whose owner touches new pages. Stacks return to the heap without a collection, so a node now keeps 96 MiB
+of free pages resident by briefly running 1,500 goroutines with large frames. 2,000 connections then took 2,300 page faults instead of 9,800. Three alternating runs of 30 s with two failovers each, on a quiet host:
+
+| The leader's tasks over 0.3 ms, total ms | Without | With |
+|---|---|---|
+| Computing with page faults, between faults | 39, 131, 113 | 16, 19, 31 |
+| Blocked, during the failovers | 766, 1,220, 1,178 | 717, 651, 617 |
+| Slow reads between faults, % | 0.88, 0.88, 0.49 | 0.39, 0.63, 0.58 |
+
+It did not shorten the failovers. The largest remaining class was preemption, so checkpoints now yield after every 16 pages. That change has no measurement of its own.
+
+## Result
+
+[Performance](../../docs/performance.md#the-main-job) has the three alternating runs: a p99 of 0.84–0.94 / 3.7–4.3, against 1.26–1.47 / 4.7–4.9 for 0.5.0. They include the
+[spread transfer](replacement.md), and each release loaded its own data. **Part of the gain over the first table is the instrument's:** 0.5.0 also improved, from 1.4–2.9 / 5.9–10.1. Besides
+the slower deletion, the generator now populates its heap and descriptor table, and a refused dial keeps its turn. The host differed too.
+
+## What stands in the way
+
+| Row | Limit | Measured, and why |
+|---|---|---|
+| Write p99 of 4 | 1.4 | One run of three had 4.3. The seconds with all voters have 2.5–3.0, those of a follower's replacement 4.6–4.7, and the failovers alone use about 0.3% of the writes |
+| p99.9 of 25 | The three failovers may delay 216 ms of traffic by more than that | 29–31 for writes. In traced runs a silence took 140 to 200 ms of it, a kill 35 to 95 or more, and a stop 2 to 96. The generator leaves a silent node only after 70 to 80 ms |
+| Clients served again in 100 ms | About 40 ms, in which the kernel resets 2,000 sockets | All are replaced after 112–153 ms, and the last delayed request ends after 136–216. The first are served after 10 to 30 ms. The generator completes only 15 dials a millisecond, at 200 µs of CPU each; try it without its limiter, or on another machine. In 3 of 12 traced kills the sockets closed late, and the election waited 25 ms. These runs lacked `--driver-timeout` |
+| TLS with spread clients, 1.5 / 4.5 | | 2.8–3.0 / 5.4–5.9, and 2.6 / 4.7–5.6 with all voters. **Not attributed yet.** Without TLS, spread clients have 1.2–1.8 / 3.7–4.2, so the follower's path is the next subject |
+
+On the quiet host, the generator's own late threads are 35 to 60% of the slow reads between faults, and the store's and the replica's locks up to 30%. A collection on the leader delays 0.04 to 0.1% of the reads.
+
+The unplanned election of an earlier run did not recur: the six runs of 216 s each had exactly their three, and no transfer for slowness. Its logs were not kept, so it stays unexplained.

@@ -22,7 +22,7 @@ Five servers and two clients of 8 cores, 25.7 GB, clients spread, 310 s with two
 | 0.5.0 | | The load did not hold | |
 
 That is within twice the floor, but the floor itself moves with the stolen time: on other machines an hour earlier it was 21 / 25. A
-further 40 s directly after the floor, not audited, had 25–65 / 46–95 in periods of 5 s. The job asks for 10 minutes of consecutive replacements, which has not run.
+further 40 s directly after the floor, not audited, had 25–65 / 46–95 in periods of 5 s. The next section has 10 minutes of consecutive replacements.
 
 | Stage | Leader: p50 | p99 | Followers: p50 | p99 | Best and worst follower's p99 |
 |---|---|---|---|---|---|
@@ -46,7 +46,42 @@ sync and 1.4 ms at the writer. The slowest are those of the machines with stolen
 The run starts in 9 s, against 12 to 48, and its rows are audited in 38 s, against 4 to 5 minutes. **Comparing the replicas takes
 226 s**, because each node hashes every row on one thread, and both clients asked for that. Now only the first does, which is not timed.
 
+## Full size, ten minutes
+
+Seven other machines, 25.8 GB, and eight consecutive wipes, four of them of the leader. One run of 2f5681b0. **The rated load did not hold, and neither did the floor.**
+Two servers lost 3.4 and 3.5 cores to their hosts, and the clients 0.9 and 1.3. No answer was wrong, and the audit passed.
+
+| | p50 | p99 | Timed out |
+|---|---|---|---|
+| The limit: the floor, once before and twice afterwards | 1.6 to 7.3 s | 2 to 14 s | |
+| The rated load, on each client | 172 / 197; 295 / 324 | 5.1 s, the timeout | 2.5%; 4.5% |
+
+A third of the periods of 10 s had a read p99 of 18 to 93 ms. In the others a backlog waited for the 2,000 connections, which allow 29 ms a request.
+
+| Stage | Leader: p50 | p99 | Followers: p50 | p99 | Best and worst follower's p99 |
+|---|---|---|---|---|---|
+| Queue | 0.40 | 15 | 0.23 | 17 | 5.1; 24 |
+| Read: confirmation | 11 | 37 | 12 | 50 | 29; 64 |
+| Read: execution | 0.02 | 1.3 | 0.03 | 2.9 | 0.9; 10 |
+| Write: forwarding, with the next two | | | 36 | 123 | 66; 141 |
+| Write: until sealed | 5.5 | 40 | | | |
+| Write: commit | 16 | 49 | | | |
+| Log sync | 0.58 | 8.0 | 0.80 | 17 | 4.3; 26 |
+
+| Cores of 8 | Busy, with the tunnel | Stolen | Idle |
+|---|---|---|---|
+| Three servers | 4.4 to 4.8 | 0.5 to 1.4 | 2.1 to 2.9 |
+| The other two | 2.7, 2.8 | 3.4, 3.5 | 1.7, 1.8 |
+
+Requests waited for round trips of 11 ms through the tunnel, and the slowest were those of the two starved machines. With one voter always being replaced, the leader and two others had to serve.
+A wipe took 48 to 93 s to a voter, with a median of 62. Two further changes of leader were transfers away from the starved machines. The row needs machines on which the floor holds.
+
+The load takes 294 s. A first attempt with the default cache failed: 8 GB of dirty pages counted against the free disk, the leader handed over as nearly full, and that ended the import.
+Dirty pages have since been limited. The replicas are now compared by their pages on four threads, in 45 s instead of 226, and the rows are audited in 28 s.
+
 ## Standard size
+
+[A later entry](standard-tail.md) follows these figures.
 
 One 32-core machine, 2 GB, 90 s with five kills, one of them the leader's, and clients that act like ordinary drivers
 (`--driver-timeout 1s`). Three alternating runs of 688692d5 and 0d1d4c15, in the order of their stolen cores.
