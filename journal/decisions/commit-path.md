@@ -96,6 +96,14 @@ in SQLite and with replication, the limit is about 1.2 times. Only a cheaper way
 | No confirmation for `FOR UPDATE` | Rejected: a deposed leader would reveal a stale row |
 | Keeping a connection's page cache between transactions | At most 4%; not built |
 
+## The standard job with interactive transactions
+
+One run of 54 s with five nodes and the generator on the same 32 threads, 5 million shipments, 68,000 requests per s, clients spread and three replacements had
+a p99 of **2.75 ms for reads and 16.0 ms for writes**, against a target of 2 and 12. Nothing failed or conflicted. The machine used 23.7 of its threads.
+
+A write's median is 4.9 ms: three forwarded statements of 0.3 ms, a forwarded commit of 1.6 ms, and the client's round trips. At p99 the statements take 1.5 ms each and the commit 7.5 ms,
+of which 3.9 ms are on the leader. A read that takes 0.1 ms waits 1.4 ms for its confirmation. The likely cause of the tail is the wait for a thread at each hop; it was not traced.
+
 ## Validating a read
 
 | Option | 2 ms query | 20 ms query | Other writes beside the latter | `orders` |
@@ -120,7 +128,7 @@ not confirm; the two builds differ in more than this, so the attribution rests o
 So a serializable transaction now keeps its connection from its fourth statement on, while fewer than 8 for each processor do and
 the schema has at most 128 tables. The tables above precede that. In four alternating runs, `orders` went from 2,620 (2,445 to 2,725)
 to 2,755 (2,594 to 2,906) at 64 connections, and from 2,900 to 3,200 at 256. That is less than the profile promised, and
-**about 10% against 0.5.0 remain unexplained**.
+about 10% against 0.5.0 remained unexplained. The latest comparison, above, shows 4%.
 
 ## Admission
 
