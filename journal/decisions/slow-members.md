@@ -112,6 +112,8 @@ On one machine with network namespaces and a light load, closed-loop writes retu
 to 96% after its bandwidth falls to 2 Mbit/s. No failover of five left a far leader. The falling bandwidth
 caused a transfer at 16 ms of delay. When that node was made leader again, the failure detector replaced it first.
 
+Repeated on a later build, writes returned to 86% and 100% in those two tests, and again no failover of five left a far leader.
+
 ## What remains
 
 1. [At the rated load](../../docs/performance.md#clients-on-all-nodes), delay and a stopped follower meet the ratio within 5 s, and a stopped leader after 6. **Loss is shown only at a fourteenth of that load**: the quiet host lacked `nft`. A throwaway script routed the node's address through a delaying TUN device, which could drop packets too. `quorate bench` has no such faults of its own.

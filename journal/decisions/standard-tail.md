@@ -31,7 +31,7 @@ scraped every 2 s, always in the same variant, and that is how we noticed them.
 | Rounds of 3 to 4 ms at each even second. A scrape of `/metrics` kept the only worker of all four followers at once | The handler leaves the pool | About 0.025% of a 30 s run's reads for each scrape, so 0.3% of all. None of those episodes remained |
 | 42% of the slow reads overlapped a write to a peer that took over 0.3 ms. The worker held no lock, but nobody else sent the rest of that round | An idle worker shares the writes of a flush | Slow reads 1.08% to 0.37%, of which about 0.45 points are the scrapes |
 | 8% overlapped the one worker that may poll, while it had lost its processor | Another takes over after 100 µs | Only together with the row above, with 1.9 stolen cores: 3.8% to 2.5%, scrapes included |
-| Block traces showed reads of 4 MiB, each of which delayed every sync by 2 ms. Each node's log scrub read 8 MiB every 2 s | Steps of 128 KiB without read-ahead | Not measured alone. It had kept the disk for 1% of the time |
+| Block traces showed reads of 4 MiB, each of which delayed every sync by 2 ms. Each node's log scrub read 8 MiB every 2 s | Steps of 128 KiB without read-ahead | Not measured alone. It had kept the disk for 1% of the time. The steps apply to every read of the log, so a cold one on a volume with 1 ms of latency is limited to about 125 MB/s |
 | Every sync was slow for half a second after a replacement. The benchmark deleted a 1.5 GB image on the disk that the nodes share | It deletes 2 MiB at a time. **This is the instrument, not the product**, and both releases get it | About 0.7% of a run's writes |
 | The first write to a page of cache buckets replaced the zero page under the store's mutex, and waited for every processor of the process | The buckets are populated in the background | Not measured alone. It was the largest caller of those interrupts |
 | A busy new leader's cached reads took over 30 µs, and counted as device reads. That added threads, sessions and pre-execution | `RWF_NOWAIT` decides | Not measured alone |
@@ -70,8 +70,8 @@ the slower deletion, the generator now populates its heap and descriptor table, 
 | Row | Limit | Measured, and why |
 |---|---|---|
 | Write p99 of 4 | 1.4 | One run of three had 4.3. The seconds with all voters have 2.5–3.0, those of a follower's replacement 4.6–4.7, and the failovers alone use about 0.3% of the writes |
-| p99.9 of 25 | The three failovers may delay 216 ms of traffic by more than that | 29–31 for writes. In traced runs a silence took 140 to 200 ms of it, a kill 35 to 95 or more, and a stop 2 to 96. The generator leaves a silent node only after 70 to 80 ms |
-| Clients served again in 100 ms | About 40 ms, in which the kernel resets 2,000 sockets | All are replaced after 112–153 ms, and the last delayed request ends after 136–216. The first are served after 10 to 30 ms. The generator completes only 15 dials a millisecond, at 200 µs of CPU each; try it without its limiter, or on another machine. In 3 of 12 traced kills the sockets closed late, and the election waited 25 ms. These runs lacked `--driver-timeout` |
+| p99.9 of 25 | The three failovers may delay 216 ms of traffic by more than that | 29–31 for writes. In traced runs a silence took 140 to 200 ms of it, a kill 31 to 179, and a stop 2 to 96. The generator leaves a silent node only after 70 to 80 ms |
+| Clients served again in 100 ms | About 40 ms, in which the kernel resets 2,000 sockets | All are replaced after 112–153 ms, and the last delayed request ends after 136–216. The first are served after 10 to 30 ms. The generator completes only 15 dials a millisecond, at 200 µs of CPU each; try it without its limiter, or on another machine. In 2 of 12 traced kills the sockets closed late, and the election waited 25 ms. These runs lacked `--driver-timeout` |
 | TLS with spread clients, 1.5 / 4.5 | | 2.8–3.0 / 5.4–5.9, and 2.6 / 4.7–5.6 with all voters. **Not attributed yet.** Without TLS, spread clients have 1.2–1.8 / 3.7–4.2, so the follower's path is the next subject |
 
 On the quiet host, the generator's own late threads are 35 to 60% of the slow reads between faults, and the store's and the replica's locks up to 30%. A collection on the leader delays 0.04 to 0.1% of the reads.

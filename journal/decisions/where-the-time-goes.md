@@ -74,7 +74,7 @@ A third of the periods of 10 s had a read p99 of 18 to 93 ms. In the others a ba
 | The other two | 2.7, 2.8 | 3.4, 3.5 | 1.7, 1.8 |
 
 Requests waited for round trips of 11 ms through the tunnel, and the slowest were those of the two starved machines. With one voter always being replaced, the leader and two others had to serve.
-A wipe took 48 to 93 s to a voter, with a median of 62. Two further changes of leader were transfers away from the starved machines. The row needs machines on which the floor holds.
+A wipe took 48 to 93 s to a voter, with a median of 62. One further change of leader was a transfer away from a starved machine. In another, three followers suspected a live leader; we did not trace why. The row needs machines on which the floor holds.
 
 The load takes 294 s. A first attempt with the default cache failed: 8 GB of dirty pages counted against the free disk, the leader handed over as nearly full, and that ended the import.
 Dirty pages have since been limited. The replicas are now compared by their pages on four threads, in 45 s instead of 226, and the rows are audited in 28 s.
