@@ -72,6 +72,9 @@ A fixed 416 MiB/s would miss 4 s as the data grows, and as a slow start it cost 
 by groups. That covers verification too, and has no effect once the hardware needs longer. The pacer ignores latency while the pass keeps 70% of its plan: the mean write
 is then at its threshold, and it would double the time for little gain.
 
+In three runs of the standard job, the replacements of followers and the second after them had a p99 of 0.93–1.10 / 4.6–4.7, against 0.63–0.71 / 2.5–3.0 with all voters.
+**That is 1.3 to 1.7 times for reads and 1.5 to 1.9 for writes, and misses 1.25.** The median times to voter were 3.5, 3.8 and 4.1 s, and the worst 5.1 s, so no slack is left.
+
 Sources also no longer decode the records that they send, which took 3 µs of their 7 for each page. That gain was not measured alone.
 
 ### Full size
@@ -208,6 +211,9 @@ With the spread transfer, `--clusters 2 --rate 400 -- --max-log-mib 8` passed 10
 
 A later build failed the same limit after 258, with 2.2 s, in `--production --clusters 2` on four cores. The leader's connections were blocked, and the election, which took 1.2 s, chose the node
 whose appends were blocked by a second fault. That node resigned 1.3 s later. So two faults in series can exceed the limit on any machine. No transfer was running.
+
+On a quiet 32-core machine, `--production --clusters 12 --rate 400` failed after 426 with seed 6: **the change feed refused a consumer's position**, because no member had the changes any more.
+The last faults were a wipe, a partition and an old image. Its longest stall was 1.46 s.
 
 The reproducers of a slow source (1.5 s against 1.6), of repeated restarts and of a page that is damaged everywhere pass.
 
