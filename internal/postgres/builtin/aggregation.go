@@ -106,6 +106,8 @@ func (g *Aggregation) equalsLastRow(arguments []Value) bool {
 
 // RemoveRow takes the arguments of the oldest row of a moving frame.
 func (g *Aggregation) RemoveRow(c *Call, arguments []Value) error {
+	c.owner = &g.Reservation
+	defer func() { c.owner = nil }()
 	arguments, err := g.selectArguments(c, arguments)
 	if arguments == nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/function"
@@ -92,22 +91,41 @@ func (c *Conn) callScalar(context, userData, argumentCount, addresses int32) {
 	c.setResult(context, result, err)
 }
 
+// copyResult allocates a NUL-terminated copy of content. Without memory, it fails the call and returns 0. A trap
+// would instead break the Conn, and skip the release of the open aggregates and cursors.
+func (c *Conn) copyResult(context int32, content []byte) int32 {
+	const codeNoMemory = 7
+	address := c.module.Xsqlite3_malloc64(int64(len(content) + 1))
+	if address == 0 {
+		c.module.Xsqlite3_result_error_code(context, codeNoMemory)
+		return 0
+	}
+	destination := c.memory.slice(address, int32(len(content)+1))
+	destination[copy(destination, content)] = 0
+	return address
+}
+
 func (c *Conn) setResult(context int32, result query.Value, err error) {
-	switch content := codec.AliasString(result.Bytes()); {
+	switch content := result.Bytes(); {
 	case err != nil:
 		message, code := sqlstate.EncodeFunctionError(err)
-		address := c.copyString(message)
-		c.module.Xsqlite3_result_error(context, address, int32(len(message)))
-		c.module.Xsqlite3_result_error_code(context, int32(code))
-		c.module.Xsqlite3_free(address)
+		if address := c.copyResult(context, []byte(message)); address != 0 {
+			c.module.Xsqlite3_result_error(context, address, int32(len(message)))
+			c.module.Xsqlite3_result_error_code(context, int32(code))
+			c.module.Xsqlite3_free(address)
+		}
 	case result.Kind() == query.KindInteger:
 		c.module.Xsqlite3_result_int64(context, result.Integer())
 	case result.Kind() == query.KindReal:
 		c.module.Xsqlite3_result_double(context, result.Real())
 	case result.Kind() == query.KindText:
-		c.module.Xsqlite3_result_text_go(context, c.copyString(content), int64(len(content)))
+		if address := c.copyResult(context, content); address != 0 {
+			c.module.Xsqlite3_result_text_go(context, address, int64(len(content)))
+		}
 	case result.Kind() == query.KindBlob:
-		c.module.Xsqlite3_result_blob_go(context, c.copyString(content), int64(len(content)))
+		if address := c.copyResult(context, content); address != 0 {
+			c.module.Xsqlite3_result_blob_go(context, address, int64(len(content)))
+		}
 	}
 }
 

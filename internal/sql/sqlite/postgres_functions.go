@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/platform/codec"
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -161,8 +160,9 @@ func (c *Conn) setBytesResult(context int32, content []byte, kindFlags uint16) {
 		fields[valueEncodingOffset] = encodingUTF8
 		return
 	}
-	address := c.copyString(codec.AliasString(content))
+	address := c.copyResult(context, content)
 	switch {
+	case address == 0:
 	case length > maxReusedBytes && kindFlags == valueBlob:
 		c.module.Xsqlite3_result_blob_go(context, address, int64(length))
 	case length > maxReusedBytes:

@@ -49,37 +49,74 @@ func TestPostgresDispatchers(t *testing.T) {
 	}
 }
 
-func TestFunctionsAreChargedToTheMemoryBudget(t *testing.T) {
+// openConnWithBudget returns a new connection that can use extraBytes more memory.
+func openConnWithBudget(t *testing.T, extraBytes int64) *Conn {
 	conn, _ := openTestConn(t)
-	budget := memory.NewBudget(int64(len(conn.memory.bytes)) + 32<<20)
+	budget := memory.NewBudget(int64(len(conn.memory.bytes)) + extraBytes)
 	budget.Acquire(int64(len(conn.memory.bytes)))
 	conn.memory.budget.Release(int64(len(conn.memory.bytes)))
 	conn.memory.budget = budget
-	repeat, split := builtin.FindFunctions("repeat")[0].OID, builtin.FindFunctions("string_to_array")[0].OID
-	sortArray := builtin.FindFunctions("array_sort")[0].OID
-	const rows = " FROM (WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT n FROM s)"
-	aggregate := func(number int) string {
-		return fmt.Sprintf("length(pg_aggregate(%d, pg_call(%d, '%d', 1000)))", builtin.ConcatenateRows.OID, repeat, number)
+	return conn
+}
+
+// runWithinBudget reports whether sql reached the memory limit. In either case, conn must stay usable and hold no reservation.
+func runWithinBudget(t *testing.T, conn *Conn, sql string) (exceedsBudget bool) {
+	t.Helper()
+	err := conn.ForEachRow(sql, func([]query.Value) error { return nil })
+	if err != nil && query.GetClass(err) != query.ClassLimit {
+		t.Errorf("%.100s: error %v, expected none or that of the memory limit", sql, err)
 	}
+	if extraBytes := conn.memory.budget.UsedBytes() - int64(len(conn.memory.bytes)); extraBytes != 0 || conn.IsBroken() {
+		t.Errorf("%.100s with a budget of %d bytes leaves %d bytes reserved; connection is broken: %t", sql, conn.memory.budget.LimitBytes(), extraBytes, conn.IsBroken())
+	}
+	return err != nil
+}
+
+const thousandRows = " FROM (WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT n FROM s)"
+
+func formatCall(name, arguments string) string {
+	return fmt.Sprintf("pg_call(%d, %s)", builtin.FindFunctions(name)[0].OID, arguments)
+}
+
+// formatConcatenations selects count aggregates, which each grow by rowBytes for a row.
+func formatConcatenations(count, rowBytes int) string {
 	var aggregates []string
-	for number := range 10 {
-		aggregates = append(aggregates, aggregate(number))
+	for number := range count {
+		aggregates = append(aggregates, fmt.Sprintf("length(pg_aggregate(%d, %s))", builtin.ConcatenateRows.OID, formatCall("repeat", fmt.Sprintf("'%d', %d", number, rowBytes))))
 	}
-	for sql, exceedsBudget := range map[string]bool{
-		fmt.Sprintf("SELECT length(pg_call(%d, 'x', 1000000 + n))", repeat) + rows + " WHERE n < 50":                   false,
-		fmt.Sprintf("SELECT length(pg_call(%d, 'x', 10000000))", repeat):                                               true,
-		"SELECT " + aggregate(1) + rows:                                                                                false,
-		"SELECT " + strings.Join(aggregates, ", ") + rows:                                                              true,
-		fmt.Sprintf("SELECT length(pg_call(%d, pg_call(%d, 'x', 500000), NULL))", split, repeat):                       false,
-		fmt.Sprintf("SELECT pg_call(%d, pg_call(%d, pg_call(%d, 'x', 500000), NULL), 1009)", sortArray, split, repeat): true,
+	return "SELECT " + strings.Join(aggregates, ", ") + thousandRows
+}
+
+func TestFunctionsAreChargedToTheMemoryBudget(t *testing.T) {
+	array := formatCall("string_to_array", formatCall("repeat", "'x', 500000")+", NULL")
+	for sql, expected := range map[string]bool{
+		"SELECT length(" + formatCall("repeat", "'x', 1000000 + n") + ")" + thousandRows + " WHERE n < 50": false,
+		"SELECT length(" + formatCall("repeat", "'x', 10000000") + ")":                                     true,
+		formatConcatenations(1, 1000):                        false,
+		formatConcatenations(10, 1000):                       true,
+		"SELECT length(" + array + ")":                       false,
+		"SELECT " + formatCall("array_sort", array+", 1009"): true,
 	} {
-		conn.SetLimits(NoLimits)
-		err := conn.ForEachRow(sql, func([]query.Value) error { return nil })
-		if exceedsBudget != (err != nil) || exceedsBudget && query.GetClass(err) != query.ClassLimit {
-			t.Errorf("%.100s: error %v, expected that of the memory limit: %t", sql, err, exceedsBudget)
+		if actual := runWithinBudget(t, openConnWithBudget(t, 32<<20), sql); actual != expected {
+			t.Errorf("%.100s exceeds the budget: %t, expected %t", sql, actual, expected)
 		}
-		if extraBytes := budget.UsedBytes() - int64(len(conn.memory.bytes)); extraBytes != 0 {
-			t.Errorf("%.100s leaves %d bytes reserved", sql, extraBytes)
+	}
+}
+
+// Each budget makes another allocation fail: a reservation, an argument, or the copy of a result.
+func TestFailureAtAnyMemoryLimitReleasesAllReservations(t *testing.T) {
+	text := formatCall("repeat", "'x', 200000")
+	for _, sql := range []string{
+		formatConcatenations(3, 100),
+		"SELECT length(" + text + ")",
+		"SELECT length(c0), length(c1) FROM quorate_rows(pg_pack(" + text + ", zeroblob(100000)))",
+		fmt.Sprintf("SELECT length(pg_aggregate_moving(%d, zeroblob(50000)) OVER (ORDER BY n ROWS 2 PRECEDING))%s WHERE n < 6", builtin.ConcatenateRows.OID, thousandRows),
+	} {
+		extraBytes := int64(256 << 10)
+		for ; !t.Failed() && runWithinBudget(t, openConnWithBudget(t, extraBytes), sql); extraBytes += 128 << 10 {
+		}
+		if extraBytes == 256<<10 {
+			t.Errorf("%.100s did not reach the smallest budget", sql)
 		}
 	}
 }
