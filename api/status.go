@@ -57,6 +57,8 @@ type Status struct {
 	Archive *Archive `json:"archive,omitempty"`
 	// AwaitsArchiveBacklog says that the node is not ready because it still copies the entries that the archive lacks.
 	AwaitsArchiveBacklog bool `json:"awaits_archive_backlog,omitempty"`
+	// AwaitsFeedBacklog says that the node is not ready because it still copies the changes that consumers have not confirmed.
+	AwaitsFeedBacklog bool `json:"awaits_feed_backlog,omitempty"`
 	// CatchUp is set while this node catches up.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	Reads   Traffic  `json:"reads"`
@@ -160,5 +162,5 @@ func (s *Status) IsReadyStandby() bool {
 			voterCount++
 		}
 	}
-	return s.CatchUp != nil && s.CatchUp.Phase == PhaseStandby && voterCount >= s.TargetVoterCount && !s.AwaitsArchiveBacklog
+	return s.CatchUp != nil && s.CatchUp.Phase == PhaseStandby && voterCount >= s.TargetVoterCount && !s.AwaitsArchiveBacklog && !s.AwaitsFeedBacklog
 }

@@ -44,7 +44,11 @@ func (n *Node) GetStatus() api.Status {
 		TargetVoterCount: local.LatestView.TargetVoterCount, Disk: n.disks.status.Load(), Archive: n.archives.getArchiveStatus(),
 		Reads: summary.Reads, Writes: summary.Writes, ClientTraffic: summary.Client,
 	}
-	status.AwaitsArchiveBacklog = (status.Ready || local.Phase == replica.PhaseStandby) && n.archives.awaitsArchiveBacklog()
+	isCaughtUp := status.Ready || local.Phase == replica.PhaseStandby
+	status.AwaitsArchiveBacklog, status.AwaitsFeedBacklog = isCaughtUp && n.archives.awaitsArchiveBacklog(), isCaughtUp && n.Changes.AwaitsBacklog()
+	if status.AwaitsFeedBacklog {
+		status.Ready, status.Reason = false, "This node is copying the changes that consumers of the feed have not confirmed. "+status.Reason
+	}
 	if status.AwaitsArchiveBacklog {
 		status.Ready, status.Reason = false, "This node is copying the log entries that the archive lacks. "+status.Reason
 	}

@@ -1,10 +1,14 @@
 # feed-1: the change feed lost a position during consecutive replacements
 
-Status: open
+Status: closed
 
 - **Finder:** the fault harness (`--production --clusters 12 --rate 400`, seed 6, commit 70325117), after 426 replacements. The last faults were a wipe, a partition and a restore. Its files were not kept.
 - **Symptom:** a consumer that was seconds behind got `position_lost`, far below the retention. No change was skipped silently.
-- **Suspected cause, not confirmed:** the leader of five members decodes nothing, and a replacement votes and is ready before it has copied its gap. After a failed attempt, that copy waits up to 8 s.
-  Two replaced followers, then two more, so remove all four copies.
-- **Planned:** readiness waits for the copy, as it does for the archive's backlog.
-- **Test:** none yet.
+- **Cause:** the leader of five members decodes nothing, and a node that took a snapshot was ready before it had copied its gap. After failed attempts, that copy waited up to 8 s.
+  Two replaced followers, then two more, so removed all four copies. The test shows this; that the harness met the same sequence is an inference.
+- **Wrong guess:** two tests passed without the fix, because a replacement in a young cluster replays the log and decodes it.
+- **Fix:** readiness waits for the copy, which is then tried ten times a second. It stops waiting once no member has more, after 5 s without progress beside a silent member, or after 30 s of errors.
+  Voting does not wait, so the feed cannot reduce the database's tolerance.
+- **Elsewhere:** the leader counted learners and replicas among the five, and relied on two followers while the other two were absent. It now decodes unless its followers alone are a majority.
+- **Test:** `TestReplacementIsReadyOnlyOnceItHasCopiedTheFeed`.
+- **Cost:** a new status field, `awaits_feed_backlog`. A stalled consumer delays the readiness of each replacement by the copy of its backlog.

@@ -26,7 +26,8 @@ An update that keeps the size of a large row changes only an overflow page, whos
 | Replicate the decoded rows through Raft | The leader would carry them after all |
 | A local log of decoded batches, whose gaps are copied from peers (chosen) | Batches are equal everywhere, so a consumer can change nodes at any index. Retention is a file size |
 
-- A follower that falls 4,096 steps behind stops applying, which delays no commit. A leader drops steps instead, and with five members does not decode at all.
+- A follower that falls 4,096 steps behind stops applying, which delays no commit. A leader drops steps instead, and with five voters does not decode at all while its followers are a majority.
+- A node is ready only once it has copied its gap ([feed-1](../bugs/feed-1.md)).
 - While a slot exists, a follower publishes each changeset by itself, where it could otherwise merge those of one append.
 - A loss is declared only when every member has answered. Otherwise a stream fails as unavailable, and the client retries.
 - A slot on a quiet table would pin the changes of the others. `ScannedIndex` lets the cluster skip a range without moving the position that the consumer has stored.

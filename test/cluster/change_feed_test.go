@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -312,4 +313,56 @@ func TestFeedContinuesAfterARecoveryOnlyFromPositionsThatSurvived(t *testing.T) 
 	}
 	f.expectPositionLost(lost.position, "history")
 	follow(retained)
+}
+
+// hideSealedSegments makes each copy of those segments fail until the result is called.
+func (f fixture) hideSealedSegments(nodes []*localcluster.Node) (restore func()) {
+	var paths []string
+	for _, node := range nodes {
+		matches, err := filepath.Glob(filepath.Join(node.DataDirectory, "feed", "*.[0-9]*"))
+		require.NoError(f.t, err)
+		paths = append(paths, matches...)
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return os.Rename(path, path+".hidden") != nil }) // It may have been trimmed.
+	return func() {
+		for _, path := range paths {
+			require.NoError(f.t, os.Rename(path+".hidden", path))
+		}
+	}
+}
+
+func TestReplacementIsReadyOnlyOnceItHasCopiedTheFeed(t *testing.T) {
+	const noteBytes = 25_000 // One update of all rows fills a segment.
+	f, mirror := startAccountFixture(t, localcluster.Options{NodeCount: 5}), &accountMirror{}
+	stopFollowing := f.followAccounts(mirror)
+	f.waitForMirror(mirror)
+	stopFollowing()
+	_, err := f.client.Execute(f.ctx, "UPDATE accounts SET note = randomblob(?)", noteBytes)
+	require.NoError(t, errors.Join(err, f.transferAmount(f.ctx)))
+	for range 1000 { // Below this number of entries, a replacement replays the log and derives the changes itself.
+		_, err := f.client.Execute(f.ctx, "INSERT INTO others VALUES (1)")
+		require.NoError(t, err)
+	}
+	_, followers, err := f.FindVoters(f.ctx)
+	require.NoError(t, err)
+	for pair := range slices.Chunk(followers, 2) {
+		restoreSegments := f.hideSealedSegments(slices.DeleteFunc(f.Nodes(), func(node *localcluster.Node) bool { return slices.Contains(pair, node) }))
+		for _, node := range pair {
+			node.Kill()
+			require.NoError(t, errors.Join(node.Wipe(), node.Start()))
+		}
+		for _, node := range pair {
+			_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Ready || status.AwaitsFeedBacklog })
+			require.NoError(t, err)
+		}
+		restoreSegments()
+		for _, node := range pair {
+			require.NoError(t, node.WaitUntilReady(f.ctx))
+			if feedBytes := measureFeedBytes(node); feedBytes < 200*noteBytes {
+				t.Errorf("node %s is ready with only %d bytes of the feed", node.ID, feedBytes)
+			}
+		}
+	}
+	f.followAccounts(mirror)
+	f.waitForMirror(mirror)
 }

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/node/statemachine"
@@ -12,14 +13,19 @@ import (
 const (
 	// maxQueuedStepCount bounds the versions that stay pinned while a large batch is decoded. At the rated load it lasts two seconds.
 	maxQueuedStepCount = 4096
-	// minMemberCountWithoutLeader is the size from which the followers' copies suffice, so that the leader decodes only for its own clients.
-	minMemberCountWithoutLeader = 5
+	// minVoterCountWithoutLeader is the size from which the followers' copies suffice, so that the leader decodes only for its own clients.
+	minVoterCountWithoutLeader = 5
 )
 
 // capture implements statemachine.Observer. It decodes on its own goroutine.
 type capture struct {
 	service *Service
 	hasWork chan struct{}
+
+	// catchUpIndex is that of the last step with IsCatchUp.
+	catchUpIndex atomic.Uint64
+	// lacksFollowers says that this node leads, and that the followers in contact are no majority by themselves.
+	lacksFollowers atomic.Bool
 
 	mutex sync.Mutex // Guards the next five fields.
 	// queue keeps its first step until that is decoded.
@@ -39,29 +45,37 @@ type syncRequest struct {
 	done  chan struct{}
 }
 
-func (c *capture) isLeaderWithPeers(memberCount int) bool {
+func (c *capture) isLeaderWithPeers() bool {
 	state := c.service.config.Replicator.State()
-	return state.IsLeader && len(state.CommittedView.Members) >= memberCount
+	return state.IsLeader && len(state.CommittedView.Members) > 1
+}
+
+// reliesOnFollowers reports whether this node leads, and a majority of the voters gets the changes without it.
+func (c *capture) reliesOnFollowers() bool {
+	state := c.service.config.Replicator.State()
+	return state.IsLeader && state.CommittedView.Members.CountSlots() >= minVoterCountWithoutLeader && !c.lacksFollowers.Load()
 }
 
 // NeedsChangesets implements statemachine.Observer.
 func (c *capture) NeedsChangesets(records database.Records) bool {
-	return hasSlots(records) && (c.service.streamCount.Load() > 0 || !c.isLeaderWithPeers(minMemberCountWithoutLeader))
+	return hasSlots(records) && (c.service.streamCount.Load() > 0 || !c.reliesOnFollowers())
 }
 
 // IsBehind implements statemachine.Observer. A follower that waits delays no commit. A leader skips steps instead, unless it is alone.
 func (c *capture) IsBehind() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.queue) >= maxQueuedStepCount && !c.isLeaderWithPeers(2)
+	return len(c.queue) >= maxQueuedStepCount && !c.isLeaderWithPeers()
 }
 
 // Observe implements statemachine.Observer.
 func (c *capture) Observe(step statemachine.Publication) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.appliedIndex, c.isObserving = step.Index, step.IsObserved
-	if !step.IsObserved || step.Index == step.PreviousIndex || c.isStopped || len(c.queue) >= maxQueuedStepCount && c.isLeaderWithPeers(2) {
+	if c.appliedIndex, c.isObserving = step.Index, step.IsObserved; step.IsCatchUp {
+		c.catchUpIndex.Store(step.Index)
+	}
+	if !step.IsObserved || step.Index == step.PreviousIndex || c.isStopped || len(c.queue) >= maxQueuedStepCount && c.isLeaderWithPeers() {
 		releaseVersions(step)
 		return
 	}

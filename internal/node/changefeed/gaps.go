@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node/router"
 	"quorate/internal/peer/forward"
-	"quorate/internal/platform/timeutil"
 	"quorate/internal/query"
 	"quorate/internal/query/change"
 	"quorate/internal/storage/feedlog"
@@ -22,8 +20,6 @@ import (
 const (
 	coverageTimeout, rangeTimeout = time.Second, 30 * time.Second
 	maxRangeBytes                 = 1 << 20
-	// maxCopyDelay is the interval of the attempts at a gap that no peer could fill.
-	maxCopyDelay = 8 * time.Second
 )
 
 // coverage is what one member has. Peers exchange it as JSON.
@@ -138,30 +134,6 @@ func (s *Service) skipCovered(afterIndex uint64) (gapStart, gapEnd uint64) {
 		afterIndex = max(afterIndex, segment.Last)
 	}
 	return afterIndex, gapEnd
-}
-
-// copyMissingRanges restores the number of copies after a replacement. It stays below the retention limit, so that it does not fetch
-// what Trim would remove.
-func (s *Service) copyMissingRanges(ctx context.Context) {
-	for delay := maintenanceInterval / 4; timeutil.Sleep(ctx, delay); {
-		floorIndex, isKnown := s.getFloorIndex()
-		gapStart, gapEnd := s.skipCovered(floorIndex)
-		if !isKnown || gapStart >= gapEnd || !s.capture.NeedsChangesets(s.getRecords()) {
-			delay = maintenanceInterval / 4
-			continue
-		}
-		s.copying.Lock()
-		local, peers := s.getCoverage(), s.collectCoverage(ctx)
-		startIndex := append(peers, local).findStart(floorIndex, local.PendingIndex, s.GetRetentionLimit()*3/4)
-		hasCopied, err := s.copyRanges(ctx, peers, startIndex, math.MaxUint64)
-		s.copying.Unlock()
-		if err != nil && ctx.Err() == nil {
-			s.config.Logger.Debug("copying changes of the feed failed", "error", err)
-		}
-		if delay = min(2*delay, maxCopyDelay); hasCopied {
-			delay = maintenanceInterval / 4
-		}
-	}
 }
 
 // fillGap copies the changes that follow afterIndex, unless another copy is in progress. It does nothing if a peer may yet get them.

@@ -2,7 +2,8 @@
 //
 // Slots are replicated records (slots.go). While any exists, a node decodes each changeset that it applies into its local log
 // (capture.go). A node misses changesets while it is down, fetches a snapshot or leads, and copies those ranges from its peers
-// (gaps.go), so the changes outlive any sequence of replacements. A stream reads the local log (stream.go).
+// (gaps.go). It is ready only after that (backlog.go), so the changes outlive any sequence of replacements.
+// A stream reads the local log (stream.go).
 //
 // A batch has the index of its changeset, and is the same on every node. A consumer is never moved past an index that no member
 // covers: it gets query.ReasonPositionLost.
@@ -60,8 +61,10 @@ type Service struct {
 	streamCount atomic.Int32
 	// copying is held while a gap is filled.
 	copying sync.Mutex
-	stopped chan struct{}
-	calls   struct {
+	// restoredIndex is the value of capture.catchUpIndex up to which the local log has all that it can get.
+	restoredIndex atomic.Uint64
+	stopped       chan struct{}
+	calls         struct {
 		changeSlot   router.LeaderCall[slotChange, change.Slot]
 		listCoverage router.PeerCall[struct{}, coverage]
 		readSegment  router.PeerCall[segmentRange, []byte]
@@ -96,6 +99,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error { s.capture.run(ctx); return nil })
 	group.Go(func() error { s.copyMissingRanges(ctx); return nil })
 	for timeutil.Sleep(ctx, maintenanceInterval) {
+		s.capture.lacksFollowers.Store(hasSlots(s.getRecords()) && s.config.Replicator.GetStatus().FailureTolerance == 0)
 		if floorIndex, isKnown := s.getFloorIndex(); isKnown {
 			if err := s.log.Trim(floorIndex, s.GetRetentionLimit()); err != nil {
 				s.config.Logger.Warn("discarding old changes of the feed failed", "error", err)

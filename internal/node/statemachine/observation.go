@@ -17,6 +17,8 @@ type Publication struct {
 	Timeline uint64
 	// IsObserved says that the step has at most one changeset, at Index.
 	IsObserved bool
+	// IsCatchUp says that the step leads to the state at the start of the process or to a snapshot, or replays the log after one.
+	IsCatchUp bool
 	// The other fields are set if an observed step has a changeset. The observer must release the versions. Records is that of Before.
 	Before, After    *pagestore.Version
 	Records          database.Records
@@ -56,6 +58,7 @@ func (m *Machine) SetObserver(observer Observer) {
 func (d *localDatabase) restartObservation() {
 	if o := &d.observation; o.observer != nil {
 		o.releaseVersion()
+		o.next.IsCatchUp = true
 		d.finishObservation()
 	}
 }
@@ -101,7 +104,7 @@ func (d *localDatabase) finishObservation() {
 	if records := m.Database.Catalog().Records; !m.isReplaying && o.observer.NeedsChangesets(records) {
 		o.next = Publication{IsObserved: true, Before: m.Store.Acquire(), Records: records}
 	}
-	o.next.PreviousIndex = step.Index
+	o.next.PreviousIndex, o.next.IsCatchUp = step.Index, m.isReplaying
 }
 
 func (o *observation) isBehind() bool { return o.observer != nil && o.observer.IsBehind() }
