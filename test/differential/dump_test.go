@@ -6,18 +6,20 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"quorate/internal/harness/differential"
+	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
 
 func runClient(t *testing.T, input string, command ...string) string {
 	t.Helper()
 	var messages strings.Builder
-	process := exec.CommandContext(t.Context(), command[0], command[1:]...)
+	process := exec.CommandContext(t.Context(), filepath.Join(os.Getenv("QUORATE_POSTGRES_PREFIX"), "bin", command[0]), command[1:]...)
 	process.Stdin, process.Stderr = strings.NewReader(input), &messages
 	output, err := process.Output()
 	if err != nil {
@@ -42,8 +44,8 @@ var dumpHeaderPattern = regexp.MustCompile(`(?m)^(-- Dumped|\\(un)?restrict ).*\
 
 func TestDumpsAreEqualInBothDirections(t *testing.T) {
 	quorateURL, referenceURL := startServer(t), differential.GetReferenceURL(t)
-	if version, _ := exec.CommandContext(t.Context(), "pg_dump", "--version").Output(); !strings.Contains(string(version), ") 18.") {
-		t.Skipf("PATH needs pg_dump 18, and has %q", version)
+	if os.Getenv("QUORATE_POSTGRES_PREFIX") == "" {
+		clustertest.SkipOrFail(t, "set QUORATE_POSTGRES_PREFIX to an installation of PostgreSQL 18")
 	}
 	script, err := os.ReadFile("testdata/dump/store.sql")
 	require.NoError(t, err)
