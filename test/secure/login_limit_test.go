@@ -2,6 +2,7 @@ package secure_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -21,8 +22,14 @@ func TestGuessesAreLimitedInEveryProtocolAndLockOutNoStrongPasswordOrOpenSession
 			user := account{runner, ctx, fmt.Sprint(protocol, isStrong), password, node}
 			require.NoError(t, admin.PutUser(ctx, api.User{Name: user.name, Role: api.RoleDML}, password))
 			require.NoError(t, admin.PutUser(ctx, api.User{Name: user.name, Role: api.RoleRead}, ""))
-			runInSession := user.connectHTTP()
-			require.NoError(t, runInSession("SELECT 1"))
+			// The Go client can open a second connection, for a liveness probe, and use that for its next request.
+			connection := &http.Transport{TLSClientConfig: runner.cluster.TLSConfig(), MaxConnsPerHost: 1}
+			t.Cleanup(connection.CloseIdleConnections)
+			queryInSession := func() {
+				_, err := user.sendThrough(connection, http.MethodGet, "/db/query?q=SELECT+1", "")
+				require.NoError(t, err)
+			}
+			queryInSession()
 			guesser := user
 			guesser.password = "wrong"
 			isLimited := func(client account) bool {
@@ -36,7 +43,7 @@ func TestGuessesAreLimitedInEveryProtocolAndLockOutNoStrongPasswordOrOpenSession
 			if isStrong {
 				require.NoError(t, connect(user)("SELECT 1"))
 			}
-			require.NoError(t, runInSession("SELECT 1"))
+			queryInSession()
 		}
 	}
 }

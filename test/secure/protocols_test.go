@@ -39,12 +39,16 @@ func (r commandRunner) addAccount(role api.Role, node *localcluster.Node) accoun
 
 // sendRequest returns the body of a response with status 200.
 func (a account) sendRequest(method, path, body string) (string, error) {
+	return a.sendThrough(&http.Transport{TLSClientConfig: a.cluster.TLSConfig(), DisableKeepAlives: true}, method, path, body)
+}
+
+func (a account) sendThrough(transport *http.Transport, method, path, body string) (string, error) {
 	request, err := http.NewRequestWithContext(a.ctx, method, a.node.URL()+path, strings.NewReader(body))
 	if err != nil {
 		return "", err
 	}
 	request.SetBasicAuth(a.name, a.password)
-	response, err := (&http.Transport{TLSClientConfig: a.cluster.TLSConfig(), DisableKeepAlives: true}).RoundTrip(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return "", err
 	}
