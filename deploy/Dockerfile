@@ -1,4 +1,4 @@
-# Build from the repository root: docker build -f deploy/Dockerfile -t quorate:0.5.0 .
+# Build from the repository root: docker build -f deploy/Dockerfile -t quorate:0.6.0 .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -90,7 +90,7 @@ spec:
             - {name: runtime, mountPath: /run/quorate, subPathExpr: $(NAMESPACE)}
       containers:
         - name: quorate
-          image: quorate:0.5.0
+          image: quorate:0.6.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}

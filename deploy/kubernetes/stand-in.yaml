@@ -11,7 +11,7 @@ spec:
   securityContext: {runAsNonRoot: true, runAsUser: 10001, runAsGroup: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
   containers:
     - name: quorate
-      image: quorate:0.5.0
+      image: quorate:0.6.0
       env:
         - name: POD_IP
           valueFrom: {fieldRef: {fieldPath: status.podIP}}
