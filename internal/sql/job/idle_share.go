@@ -31,14 +31,21 @@ type idleShare struct {
 type sharedStep struct {
 	pendingStep
 	endTime time.Time
+	// onCommit, if set, runs on the goroutine of the job once that has observed the commit.
+	onCommit func()
 }
+
+// runAfterCommit sets sharedStep.onCommit of the step that runSharedStep has just executed.
+func (s *idleShare) runAfterCommit(onCommit func()) { s.pending[len(s.pending)-1].onCommit = onCommit }
 
 func (s *idleShare) recordCommit(step *sharedStep) {
 	if s.last != nil {
 		s.elapsedTime += step.endTime.Sub(s.last.endTime) - s.elapsedTime/smoothingStepCount
 		s.availableTime += step.report.IdleTime - s.last.report.IdleTime + step.report.ExecutionTime - s.availableTime/smoothingStepCount
 	}
-	s.last = step
+	if s.last = step; step.onCommit != nil {
+		step.onCommit()
+	}
 }
 
 func (s *idleShare) getShare() float64 {

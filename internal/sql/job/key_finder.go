@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -72,7 +73,7 @@ func (r *batchedRun) findKeys(next *batchedRecord) (err error) {
 	f, key := &r.finder, r.target.key
 	f.keys, f.endKey = nil, nil
 	if startTime := time.Now(); startTime.After(f.nextSearchTime) {
-		f.deadline = startTime.Add(maxSearchTime)
+		f.deadline = startTime.Add(cmp.Or(r.manager.MaxSearchTime, maxSearchTime))
 		err = r.collectKeys(nil, next.cursor, next.lastKey)
 		f.deadline, f.nextSearchTime = time.Time{}, time.Now().Add(searchPauseFactor*time.Since(startTime))
 		if err == nil {

@@ -32,7 +32,7 @@ type Manager struct {
 	// OnPhase, if set before the writer starts, is called when a job enters a phase. Only tests set it.
 	OnPhase func(api.Job)
 	// These durations replace their defaults if they are positive. Only tests set them.
-	FirstSuspensionDuration, StatisticsInterval, ExpiryInterval time.Duration
+	FirstSuspensionDuration, StatisticsInterval, ExpiryInterval, MaxSearchTime time.Duration
 	// ReadClusterTime, if set before the writer starts, replaces the clock by which rows expire.
 	ReadClusterTime func(context.Context) (time.Time, error)
 	// CanResumeBuilds reports whether every later leader keeps the logs of index builds. It must be set before Start.

@@ -119,9 +119,12 @@ func (k *retentionKeeper) runRound(interval time.Duration) (hasBacklog bool, _ e
 		if err := k.deleteRows(table, &pace); err != nil {
 			return false, err
 		}
+		if err := k.waitForSharedSteps(0); err != nil { // The next search must not find these rows again.
+			return false, err
+		}
 		hasBacklog = hasBacklog || table.hasMoreKeys && table.status.DeletedRows > deletedCount
 	}
-	return hasBacklog, k.waitForSharedSteps(0) // The next search must not find these rows again.
+	return hasBacklog, nil
 }
 
 func (k *retentionKeeper) searchTables() error {

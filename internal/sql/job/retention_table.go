@@ -128,7 +128,7 @@ func (k *retentionKeeper) deleteRows(table *expiringTable, pace *expiryPace) err
 			return err
 		}
 		keys := table.keys[:min(pace.limitRowCount(table.rowCount), maxCount, len(table.keys))]
-		deletedCount, err := k.deleteBatch(table, keys)
+		err := k.deleteBatch(table, keys)
 		switch {
 		case k.checkCanceled() != nil:
 			return k.checkCanceled()
@@ -136,8 +136,6 @@ func (k *retentionKeeper) deleteRows(table *expiringTable, pace *expiryPace) err
 			return nil
 		case err == nil:
 			maxCount = min(2*maxCount, maxListedKeyCount)
-			table.status.DeletedRows, table.status.BacklogRows = table.status.DeletedRows+deletedCount, max(table.status.BacklogRows-int64(len(keys)), 0)
-			k.publishStatuses()
 		case len(keys) > 1:
 			maxCount, refusalCount = max(len(keys)/4, 1), refusalCount+1
 			continue
@@ -161,7 +159,14 @@ func isTemporaryRefusal(err error) bool {
 	return class == query.ClassOverloaded || class == query.ClassUnavailable || diskspace.IsFullError(query.ConvertError(err))
 }
 
-func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value) (deletedCount int64, err error) {
+// deleteBatch may return before the deletion has committed. The status counts only committed deletions, which reads see.
+func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value) (err error) {
+	var deletedCount int64
+	recordDeletion := func() {
+		status := &table.status
+		status.DeletedRows, status.BacklogRows = status.DeletedRows+deletedCount, max(status.BacklogRows-int64(len(keys)), 0)
+		k.publishStatuses()
+	}
 	keys = slices.SortedFunc(slices.Values(keys), table.statement.getTarget().key.newOrder())
 	k.loadBatchPages(table.statement, keys, k.newCommand)
 	command := k.newCommand(restrictToKeys(table.statement, keys))
@@ -173,12 +178,17 @@ func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value
 		return err
 	})
 	switch {
-	case err == nil && (len(keys) == table.rowCount || k.pacer.scaleBatchSize(len(keys)) < len(keys)):
-		table.rowCount = min(k.pacer.scaleBatchSize(len(keys)), maxListedKeyCount)
+	case err == nil:
+		k.share.runAfterCommit(recordDeletion)
+		if rowCount := k.pacer.scaleBatchSize(len(keys)); len(keys) == table.rowCount || rowCount < len(keys) {
+			table.rowCount = min(rowCount, maxListedKeyCount)
+		}
 	case errors.Is(err, writer.ErrNeedsJob) && len(keys) == 1: // Its triggers or foreign keys change many rows.
-		return k.deleteAsLongWrite(command)
+		if deletedCount, err = k.deleteAsLongWrite(command); err == nil {
+			recordDeletion()
+		}
 	}
-	return deletedCount, err
+	return err
 }
 
 func (k *retentionKeeper) deleteAsLongWrite(command *writer.Command) (int64, error) {

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/query"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/syntax"
 )
 
@@ -86,6 +87,8 @@ func restrictToKeys(statement rowStatement, keys [][]query.Value) (statements []
 // queryKeys passes to visit each key of a result of rowStatement.selectKeys, which it must not retain.
 func queryKeys(connection *session.Session, statement rowStatement, keyQuery query.Statement, environment session.Environment,
 	visit func(key []query.Value) error) error {
+	// An interruption or a refused allocation would otherwise fail every later statement of connection.
+	defer connection.SetLimits(sqlite.NoLimits)
 	outcome, err := connection.Run(&keyQuery, &environment, keyVisitor{len(statement.getTarget().key), visit})
 	if outcome.Error != nil {
 		return outcome.Error

@@ -148,6 +148,18 @@ func TestBatchedStatementWithManyMatchesVisitsEachRowOnce(t *testing.T) {
 	requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n <> (id NOT BETWEEN 20001 AND 60000)"), "0")
 }
 
+func TestBatchedStatementReadsWindowsAfterItsSearchTimesOut(t *testing.T) {
+	for _, sql := range []string{
+		"UPDATE t SET n = n + 1 WHERE id % 10 = 0", "UPDATE t AS a SET n = n + 1 FROM divisor d WHERE a.id % d.value = 0",
+	} {
+		node := newTestNode(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t SELECT value, 0 FROM generate_series(1, 20000);
+			CREATE TABLE divisor AS SELECT 10 AS value`)
+		node.Jobs.MaxSearchTime = time.Nanosecond
+		requireEqual(t, node.executeRequest(newBatchedRequest(sql)), "changed 2000, id 0")
+		requireEqual(t, node.querySQL("SELECT count(*) FROM t WHERE n <> (id % 10 = 0)"), "0")
+	}
+}
+
 func TestBatchedStatementFindsRowsThatMoveAfterItsSearch(t *testing.T) {
 	for _, movedCount := range []int{10, 6000} {
 		node := newJobNode(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t SELECT 2 * value, 0 FROM generate_series(1, 9000)",

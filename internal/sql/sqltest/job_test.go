@@ -174,11 +174,10 @@ func TestIndexBuildDoesNotOverwritePagesThatWereFreedAfterItsVersion(t *testing.
 	_, finish := node.pauseAtPhase("building", newRequest(true, "REINDEX big"))
 	node.mustExecute("DELETE FROM big WHERE id > 1000")
 	node.waitForCleanup()
-	privateCount := node.countPhase("executing")
+	// The DELETE has a phase "storing" too if it is merged by rows.
+	privateCount, storingCount := node.countPhase("executing"), node.countPhase("storing")
 	requireEqual(t, finish(), "changed 0, id 0")
-	if node.countPhase("storing") == 0 {
-		t.Error("REINDEX has stored no index")
-	}
+	requireEqual(t, node.countPhase("storing"), storingCount+1)
 	requireEqual(t, node.countPhase("executing"), privateCount)
 	node.requireIntegrity()
 }

@@ -43,6 +43,8 @@ type Leader struct {
 	// Entries is the log, and LastIndex counts its changesets. They may be read while no write is in progress.
 	Entries   [][]byte
 	LastIndex uint64
+	// BeforePublish, if set while the writer is stopped, is called before each batch commits.
+	BeforePublish func()
 	// Close is also called when the test ends.
 	Close func()
 
@@ -86,7 +88,9 @@ func (l *Leader) StartWriter() {
 				l.Entries = append(l.Entries, entry)
 				return nil
 			})
-			l.LastIndex++
+			if l.LastIndex++; l.BeforePublish != nil {
+				l.BeforePublish()
+			}
 			batch.Finish(l.LastIndex, errors.Join(err, l.Store.Publish(batch.Change, l.LastIndex, nil), l.Database.RefreshCatalog()))
 		}
 	})

@@ -94,6 +94,24 @@ func TestRowsExpireAsTimePassesAndAcrossLeaderChanges(t *testing.T) {
 	requireEqual(t, node.querySQL(countEventsSQL), "50")
 }
 
+func TestRetentionStatusCountsOnlyCommittedDeletions(t *testing.T) {
+	node := newExpiringNode(t, expiringSchema)
+	node.StopWriter()
+	node.BeforePublish = func() {
+		time.Sleep(time.Millisecond) // The keeper gets ahead of the commit.
+		statuses, _ := node.Jobs.ListRetentions()
+		for _, status := range statuses {
+			if rowCount := int64(node.queryInteger(countEventsSQL)); status.DeletedRows != 0 && rowCount > 1000-status.DeletedRows {
+				t.Errorf("status = %+v while %d of 1000 rows are visible", status, rowCount)
+			}
+		}
+	}
+	node.StartWriter()
+	node.mustExecute(expiredViewSQL)
+	node.waitForStatus("the end of the backlog", func(status api.Retention) bool { return status.DeletedRows == 900 && status.BacklogRows == 0 })
+	requireEqual(t, node.querySQL(countEventsSQL), "100")
+}
+
 func TestLockedAndFailingRowsDelayNoOtherExpiredRows(t *testing.T) {
 	node := newExpiringNode(t, expiringSchema, "CREATE TABLE invoice (event REFERENCES event); INSERT INTO invoice VALUES (1000), (999), (500)",
 		"CREATE TABLE note (event REFERENCES event ON DELETE CASCADE); INSERT INTO note SELECT 600 FROM generate_series(1, 20000)")
