@@ -21,7 +21,16 @@ same time, and opening a node took 2 s. Two stages had each started 12 packages 
 stages now have a quarter of the processors each, and run two tests at a time in a package, which is the load for each processor that 2 cores had. No test changed.
 
 Running each test of `sqltest` alone showed that 13 depended on an earlier test to start a background goroutine outside their `synctest` bubble.
-`TestMain` now starts the workers. `TestWriteOutlastsManyShortHolders` and `TestTransactionCountAndIdleTimeAreBounded` still need an earlier test to start SQLite's supervisor.
+`TestMain` now starts the workers and SQLite's supervisor.
+
+Two later runs of one commit failed five different tests between them. Three were defects of the product that only a loaded machine showed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestBatchedStatementVisitsAReplacedRow` | Product: the interruption of a slow key search stayed on its connection | It is cleared |
+| `TestRowsExpireAcrossAKilledLeader` | Product: the retention's status counted a batch before its commit | It counts after it |
+| `TestFunctionsAreChargedToTheMemoryBudget` | Product: at the memory limit, copying a result broke the connection, whose aggregates kept their reservation. The test met it in one order of a map | Only the statement fails |
+| `TestGuessesAreLimitedInEveryProtocolAndLockOutNoStrongPasswordOrOpenSession` | Test: it took the Go client for one connection. The audit log shows a second one, opened beside the slow login | It holds one connection itself |
 
 ## On 2 cores
 

@@ -137,7 +137,7 @@ func Open(config Config) (*Conn, error) {
 	}
 	if config.CheckCanceled != nil {
 		supervisedConns.Store(c, nil)
-		startSupervisor()
+		StartSupervisor()
 	}
 	return c, nil
 }

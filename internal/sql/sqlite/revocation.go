@@ -29,8 +29,11 @@ type revocation struct {
 
 var (
 	supervisedConns sync.Map // The keys are *Conn.
-	startSupervisor = sync.OnceFunc(func() { go superviseConns() })
+	supervisorOnce  sync.Once
 )
+
+// StartSupervisor starts the goroutine that revokes connections, unless it runs already. Open calls it.
+func StartSupervisor() { supervisorOnce.Do(func() { go superviseConns() }) }
 
 func superviseConns() {
 	for {

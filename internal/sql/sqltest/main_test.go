@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/sql/sqlite"
 )
 
-// TestMain starts the pool of workers. Otherwise its first user could start it inside a synctest bubble, which would never be idle.
+// TestMain starts the workers and SQLite's supervisor. Otherwise their first user could start them inside a synctest bubble, which would never be idle.
 func TestMain(m *testing.M) {
 	scheduler.Run(scheduler.PriorityPeer, func() {})
+	sqlite.StartSupervisor()
 	m.Run()
 }
