@@ -21,6 +21,7 @@ const (
 	DefaultPrefix   = "default_"
 	BlockingTimeout = "quorate.blocking_timeout"
 	SearchPath      = "search_path"
+	ReportExecutor  = "quorate.report_executor"
 
 	allowsReadCommitted    = "quorate.read_committed"
 	batched                = "quorate.batched"
@@ -127,6 +128,7 @@ var postgresDefinitions = sharedDefinitions.extend(definitionTable{
 	SearchPath:                  {SearchPath, query.DefaultSearchPath, keepValue},
 	"bytea_output":              {"", "hex", requireChoice("hex", "escape")},
 	"check_function_bodies":     {"", "on", normalizeBool},
+	ReportExecutor:              {"", "auto", requireChoice("auto", "never", "always", "required")},
 
 	SessionAuthorization:        {"", "", keepValue},
 	Role:                        {"", "none", keepValue},
