@@ -97,6 +97,14 @@ func (f *readArchiveFlags) listCoverage(command *cobra.Command) ([]archive.Cover
 	return source.ListCoverage(command.Context(), f.history)
 }
 
+func (f *readArchiveFlags) selectHistory(command *cobra.Command, target archive.Target) (archive.Coverage, error) {
+	coverages, err := f.listCoverage(command)
+	if err != nil {
+		return archive.Coverage{}, err
+	}
+	return archive.SelectHistory(coverages, target)
+}
+
 // timeFlag is a pflag.Value for an RFC 3339 time.
 type timeFlag struct{ instant *time.Time }
 
