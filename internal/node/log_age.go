@@ -36,6 +36,7 @@ type logAgeGuard struct {
 func (g *logAgeGuard) judgeLogAge() {
 	view := g.replicator.State().LatestView
 	lastTime, format := g.readLastTime(g.identity.Restored.Base.Index, g.identity.Restored.LastIndex)
+	g.machine.GetClock().ObserveCommit(lastTime.UnixMilli())
 	if view.Index == 0 || !view.NeedsRelease060() && max(format, g.machine.GetClusterVersion()) < changeset.Format060 {
 		return // An earlier release recorded no time while it was idle.
 	}

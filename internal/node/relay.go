@@ -78,12 +78,15 @@ func (r *memberRelay) getRelayClient(member membership.Member) *forward.Client {
 	return client.(*forward.Client)
 }
 
-// run closes the client of each process that leaves the view, which ends its calls.
+// run polls the voters' clocks. It closes the client of each process that leaves the view, which ends its calls.
 func (r *memberRelay) run(ctx context.Context) error {
+	var poller sync.WaitGroup
+	poller.Go(func() { r.pollClocks(ctx) })
 	for isRunning := true; isRunning; {
 		select {
 		case <-ctx.Done():
 			isRunning = false
+			poller.Wait()
 		case <-r.replicator.State().Changed:
 		}
 		for target, client := range r.clients.Range {

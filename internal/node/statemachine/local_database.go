@@ -1,7 +1,10 @@
 package statemachine
 
 import (
+	"sync/atomic"
+
 	"quorate/internal/consensus/raft"
+	"quorate/internal/node/clusterclock"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/pagestore"
@@ -21,6 +24,10 @@ type localDatabase struct {
 
 	observation observation
 	proposer    proposer // It is zero unless the writer runs.
+
+	// Any goroutine may use the next two fields.
+	clock          clusterclock.Clock
+	hasClockPoller atomic.Bool
 }
 
 func (d *localDatabase) DiscardSealed() error { return d.machine.Writer.Discard() }
@@ -40,6 +47,9 @@ func (d *localDatabase) DropParts() {
 func (d *localDatabase) RecordEntry(entry raft.Entry, header changeset.Header, version uint64) error {
 	d.position.Index, d.position.Term, d.position.version = entry.Index, entry.Term, version
 	d.raiseClusterVersion(header.Format)
+	if header.IsFinal && d.proposer.done == nil { // A proposer has stamped later changesets.
+		d.clock.ObserveCommit(header.UnixMilliseconds)
+	}
 	if header.IsFinal && d.position.clusterVersion >= indexRunsClusterVersion {
 		d.position.indexRuns.recordChangeset(version, uint64(entry.Index))
 	}
