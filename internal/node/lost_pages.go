@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/consensus/membership"
 	"quorate/internal/node/router"
+	"quorate/internal/peer/forward"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlite"
@@ -38,19 +39,30 @@ type lostPageKeeper struct {
 	// suspects holds the pages that the inquiry of a peer has found damaged here.
 	suspects    chan pagestore.PageID
 	inspectPage router.PeerCall[pagestore.PageID, pagestore.PageState]
+	// reportRepair makes a peer call expireVerdicts.
+	reportRepair router.PeerCall[none, none]
 
 	// inquiryMutex makes concurrent readers of a damaged page share one inquiry. mutex is never held during one.
 	inquiryMutex, mutex sync.Mutex
-	// searchTimes holds the lost pages, and when the archive was last searched for each.
-	searchTimes map[pagestore.PageID]time.Time
+	pages               map[pagestore.PageID]lostPage
+}
+
+// lostPage is the state of a page that no peer could supply at the last inquiry.
+type lostPage struct {
+	// searchTime is when the archive was last searched for it.
+	searchTime time.Time
+	// needsInquiry says that a peer has been repaired since, and may now have the page.
+	needsInquiry bool
 }
 
 func newLostPageKeeper(s *subsystems, archives *archiveManager) *lostPageKeeper {
-	return &lostPageKeeper{subsystems: s, archives: archives, suspects: make(chan pagestore.PageID, 16), searchTimes: map[pagestore.PageID]time.Time{}}
+	return &lostPageKeeper{subsystems: s, archives: archives, suspects: make(chan pagestore.PageID, 16), pages: map[pagestore.PageID]lostPage{}}
 }
 
 func (k *lostPageKeeper) registerMethods() {
 	k.inspectPage = router.RegisterPeerMethod(k.router, "inspect-page", k.answerInquiry)
+	k.reportRepair = router.RegisterPeerMethod(k.router, "report-repair", k.expireVerdicts)
+	k.machine.OnRepair = k.announceRepair
 }
 
 func (k *lostPageKeeper) answerInquiry(_ context.Context, _ *membership.Process, page pagestore.PageID) (pagestore.PageState, error) {
@@ -79,11 +91,11 @@ func (k *lostPageKeeper) checkPageLoss(page pagestore.PageID) error {
 	scheduler.ReleaseWorker()
 	k.inquiryMutex.Lock()
 	defer k.inquiryMutex.Unlock()
-	if lostPages := k.listLostPages(); !slices.Contains(lostPages, page) {
-		if k.machine.GetDamage() != nil || len(lostPages) >= maxLostPageCount || k.canPeerSupply(page) {
+	if state, isListed := k.findPage(page); !isListed || state.needsInquiry {
+		if k.machine.GetDamage() != nil || !isListed && len(k.listLostPages()) >= maxLostPageCount || k.canPeerSupply(page) {
 			return nil
 		}
-		k.setSearchTime(page, time.Time{})
+		k.updatePage(page, func(state *lostPage) { state.needsInquiry = false })
 		k.config.Logger.Error("no reachable member has an intact copy of a damaged page; the statements that need it fail",
 			"space", page.Space, "page", page.Number)
 	}
@@ -95,10 +107,23 @@ func (k *lostPageKeeper) checkPageLoss(page pagestore.PageID) error {
 // the lowest ID remains as the source.
 func (k *lostPageKeeper) canPeerSupply(page pagestore.PageID) bool {
 	ownState, _ := k.machine.Store.InspectPage(page)
-	ctx, cancel := context.WithTimeout(context.Background(), pageInquiryTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	k.callVoters(ctx, func(ctx context.Context, nodeID membership.NodeID, client *forward.Client) {
+		state, _ := k.inspectPage(ctx, client, page) // A failure leaves PageAbsent.
+		takesPrecedence := ownState != pagestore.PageSubstituted || nodeID < k.self.NodeID
+		if state == pagestore.PageIntact || state == pagestore.PageSubstituted && takesPrecedence {
+			cancel()
+		}
+	})
+	return ctx.Err() != nil
+}
+
+// callVoters runs call for all other voters at once, with pageInquiryTimeout.
+func (k *lostPageKeeper) callVoters(ctx context.Context, call func(context.Context, membership.NodeID, *forward.Client)) {
+	ctx, cancel := context.WithTimeout(ctx, pageInquiryTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	var hasSource atomic.Bool
 	members := k.replicator.State().LatestView.Members
 	for _, member := range members {
 		if member.Incarnation == k.self.Incarnation() || !members.HasVoter(member.Incarnation) {
@@ -107,16 +132,34 @@ func (k *lostPageKeeper) canPeerSupply(page pagestore.PageID) bool {
 		group.Go(func() {
 			client := k.newPeerClient(member.Addresses.Peer, member.Incarnation)
 			defer client.Close()
-			state, _ := k.inspectPage(ctx, client, page) // A failure leaves PageAbsent.
-			takesPrecedence := ownState != pagestore.PageSubstituted || member.NodeID < k.self.NodeID
-			if state == pagestore.PageIntact || state == pagestore.PageSubstituted && takesPrecedence {
-				hasSource.Store(true)
-				cancel()
-			}
+			call(ctx, member.NodeID, client)
 		})
 	}
 	group.Wait()
-	return hasSource.Load()
+}
+
+// announceRepair precedes this node's return to service. It may forward statements to a peer that still counts the
+// repaired page as lost.
+func (k *lostPageKeeper) announceRepair(ctx context.Context) {
+	if k.UsesRelease060() {
+		k.callVoters(ctx, func(ctx context.Context, _ membership.NodeID, client *forward.Client) {
+			_, _ = k.reportRepair(ctx, client, none{}) // A peer that misses it inquires after lostPageCheckInterval.
+		})
+	}
+}
+
+// expireVerdicts makes the next reader of each lost page ask the peers again.
+func (k *lostPageKeeper) expireVerdicts(context.Context, *membership.Process, none) (none, error) {
+	scheduler.ReleaseWorker()
+	k.inquiryMutex.Lock() // A running inquiry may have begun before the repair.
+	defer k.inquiryMutex.Unlock()
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for page, state := range k.pages {
+		state.needsInquiry = true
+		k.pages[page] = state
+	}
+	return none{}, nil
 }
 
 func (k *lostPageKeeper) run(ctx context.Context) error {
@@ -148,7 +191,7 @@ func (k *lostPageKeeper) reviewPage(ctx context.Context, page pagestore.PageID) 
 		k.startRepair(page)
 	case state == pagestore.PageDamaged && storedHash != 0 && k.IsLeader() && k.archives.archiver != nil && k.isSearchDue(page):
 		content, err := k.findArchivedPage(ctx, page, storedHash)
-		if k.setSearchTime(page, time.Now()); err != nil {
+		if k.updatePage(page, func(state *lostPage) { state.searchTime = time.Now() }); err != nil {
 			k.config.Logger.Error("the archive did not supply a lost page", "space", page.Space, "page", page.Number, "error", err)
 			return
 		}
@@ -177,23 +220,32 @@ func (k *lostPageKeeper) findArchivedPage(ctx context.Context, page pagestore.Pa
 func (k *lostPageKeeper) listLostPages() []pagestore.PageID {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return slices.Collect(maps.Keys(k.searchTimes))
+	return slices.Collect(maps.Keys(k.pages))
+}
+
+func (k *lostPageKeeper) findPage(page pagestore.PageID) (state lostPage, isListed bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	state, isListed = k.pages[page]
+	return state, isListed
 }
 
 func (k *lostPageKeeper) isSearchDue(page pagestore.PageID) bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return time.Since(k.searchTimes[page]) >= pageSearchInterval
+	state, _ := k.findPage(page)
+	return time.Since(state.searchTime) >= pageSearchInterval
 }
 
-func (k *lostPageKeeper) setSearchTime(page pagestore.PageID, searchTime time.Time) {
+// updatePage lists page as lost, and changes its state.
+func (k *lostPageKeeper) updatePage(page pagestore.PageID, change func(state *lostPage)) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.searchTimes[page] = searchTime
+	state := k.pages[page]
+	change(&state)
+	k.pages[page] = state
 }
 
 func (k *lostPageKeeper) forgetPage(page pagestore.PageID) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	delete(k.searchTimes, page)
+	delete(k.pages, page)
 }

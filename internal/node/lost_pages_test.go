@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,7 +69,14 @@ func (n *testNode) expectLostPage(sql string) {
 	}
 }
 
+// waitForRepairs expects sql to succeed on every node as soon as the first is in service again.
 func (c testCluster) waitForRepairs(sql string) {
+	require.WaitUntil(c[0].t, testTimeout, "a node is repaired", func() bool {
+		return slices.ContainsFunc(c, func(n *testNode) bool { return n.GetStatus().SnapshotCount > 0 })
+	})
+	for _, n := range c {
+		n.expectInteger(sql, 1)
+	}
 	for _, n := range c {
 		require.WaitUntil(n.t, testTimeout, "the node is repaired", func() bool { return n.GetStatus().SnapshotCount > 0 })
 		n.expectInteger(sql, 1)

@@ -12,6 +12,8 @@ each leader, and all tables were unavailable until a restore.
   store is already final. An asynchronous one would have let the first write end the executor on each leader in turn.
 - Otherwise the page is lost. Its readers get `SQLITE_CORRUPT` (XX001), the scrub and the cleaner skip it, and a write that replaces it without reading it
   logs an image. The node repeats the inquiry each second.
+- A repaired node tells the voters before it serves again, and their next reader of a lost page inquires again. Without that, it forwarded a read to a
+  leader that still counted the page as lost, in 18 of 180 runs of a test under load. An inquiry for every failing statement would stall the writer.
 - The leader searches the archive by the hash in the page table: one chunk of the latest checkpoint, then the log. The result, or a copy
   still in the cache, is a substitute in memory.
 - The ordinary repair makes a substitute durable: the others fetch the page from its holder, and then the holder from them. Of several

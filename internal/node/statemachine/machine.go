@@ -84,6 +84,8 @@ type Machine struct {
 	Writer *writer.Writer
 	// SnapshotPacer must be told the latency of the clients' writes.
 	SnapshotPacer snapshot.Pacer
+	// OnRepair, if set before Run, is called when a damaged database has been repaired, before it is used again.
+	OnRepair func(ctx context.Context)
 
 	options    Options
 	replicator *replicator.Replicator

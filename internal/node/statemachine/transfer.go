@@ -52,6 +52,9 @@ func (m *Machine) fetchSnapshotIfNeeded(ctx context.Context) error {
 	defer m.snapshotProgress.Store(nil)
 	switch err := m.fetchSnapshot(ctx, need); {
 	case err == nil:
+		if m.GetDamage() != nil && m.OnRepair != nil {
+			m.OnRepair(ctx)
+		}
 		return m.handleLocalFailure(m.adoptSnapshot())
 	case errors.Is(err, pagestore.ErrWriteFailed) && !errors.Is(err, pagestore.ErrNoSpace):
 		return err
