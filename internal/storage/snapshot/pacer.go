@@ -16,26 +16,12 @@ const (
 	// twice as far above the median as their 90th percentile.
 	toleratedRatio   = 1.2
 	toleratedLatency = 100 * time.Microsecond
-	// A sample above a threshold multiplies the rate by a factor in this range, the lower the higher it is.
-	minSlowdownFactor, maxSlowdownFactor = 0.5, 0.85
-	// The nth low sample after it adds n times recoveryStep, so the rate returns slowly to where clients suffered,
-	// and then rises quickly.
-	recoveryStep = 0.02
-	// If probeCutCount consecutive slowdowns do not halve the excess latency, the transfer is not its cause.
-	probeCutCount = 3
-	// The rate keeps minCapacityShare of what the hardware allows. That ends any queue in a shared disk or link, and bounds
-	// the cost of mistaking noise for an effect (journal/decisions/replacement.md).
-	minCapacityShare = 0.5
-	minPacedRate     = 8 << 20 // Bytes per second.
 
 	// A short transfer would be over before feedback could spare the clients. Beside clients, the first pass is therefore
 	// spread evenly over spreadDuration, or covers minSpreadRate bytes of pages per second if that is faster.
 	spreadDuration = 2500 * time.Millisecond
 	minSpreadRate  = 512 << 20
 )
-
-// latencies holds one value for reads and one for writes. 0 means that there was no such request.
-type latencies [2]time.Duration
 
 // latencyThresholds are the latencies above which clients suffer. A limit of 0 is unknown.
 type latencyThresholds struct {
@@ -44,8 +30,8 @@ type latencyThresholds struct {
 }
 
 // Pacer sets the rate of a node's Fetch by the latency of the cluster's clients. The rate starts without a limit
-// other than spreadDuration, and falls while that latency is above its level before the transfer. A new node learns this level from its
-// sources. The zero value is ready, and it is safe for concurrent use.
+// other than spreadDuration, and falls while the transfer raises that latency above its earlier level. A new node learns this level
+// from its sources. The zero value is ready, and it is safe for concurrent use.
 type Pacer struct {
 	mutex sync.Mutex
 	// samples holds the latest latencies while transferCount was 0, oldest first.
@@ -54,18 +40,10 @@ type Pacer struct {
 	fetch         *pacedFetch // It is nil unless the node receives.
 }
 
-// pacedFetch is the state of the controller during one Fetch.
+// pacedFetch is the state of one Fetch.
 type pacedFetch struct {
-	limiter    *transferLimiter
-	rate       float64 // In bytes per second.
-	capacity   float64 // The recent rate while f.rate did not limit it.
-	thresholds latencyThresholds
-	// toleratedExcess is the part of the excess, the ratio of latency to threshold minus 1, that has another cause.
-	toleratedExcess float64
-	lowSampleCount  int // Since the last slowdown.
-	// The last cutCount samples were high. The first of them had initialExcess.
-	cutCount      int
-	initialExcess float64
+	rateController
+	limiter *transferLimiter
 }
 
 // ObserveLatency takes the mean latencies of the clients' requests since its last call. It expects a few calls a second.
@@ -80,45 +58,24 @@ func (p *Pacer) ObserveLatency(readLatency, writeLatency time.Duration) {
 }
 
 func (f *pacedFetch) adjustRate(sample latencies) {
-	measuredRate, excess := f.limiter.takeMeasuredRate(), -1.0
-	for kind, limit := range f.thresholds.limits {
-		if limit > 0 {
-			excess = max(excess, float64(sample[kind])/float64(limit)-1)
-		}
+	measuredRate := f.limiter.takeMeasuredRate()
+	f.observeRate(measuredRate)
+	if !f.limiter.isSpreading() { // Otherwise the hardware keeps up, and the transfer soon ends.
+		f.addSample(sample, measuredRate)
+		f.limiter.setPacedRate(f.rate)
 	}
-	if f.capacity = max(f.capacity, measuredRate); measuredRate < 0.9*f.rate {
-		f.capacity += (measuredRate - f.capacity) / 4
-	}
-	switch {
-	case f.limiter.isSpreading(): // The hardware keeps up, and the transfer soon ends.
-	case excess <= f.toleratedExcess:
-		f.lowSampleCount++
-		f.cutCount, f.rate = 0, f.rate*(1+recoveryStep*float64(f.lowSampleCount))
-		f.toleratedExcess = min(f.toleratedExcess, (15*f.toleratedExcess+addTolerance(excess))/16)
-		if f.rate > 2*f.capacity {
-			f.rate = math.Inf(1)
-		}
-	case f.cutCount == probeCutCount && excess-f.toleratedExcess > (f.initialExcess-f.toleratedExcess)/2:
-		f.cutCount, f.rate, f.toleratedExcess = 0, math.Inf(1), addTolerance(excess)
-	default:
-		if f.cutCount %= probeCutCount; f.cutCount == 0 {
-			f.initialExcess = excess
-		}
-		slowdownFactor := max(maxSlowdownFactor*math.Sqrt((1+f.toleratedExcess)/(1+excess)), minSlowdownFactor)
-		f.lowSampleCount, f.cutCount, f.rate = 0, f.cutCount+1, max(min(f.rate, measuredRate)*slowdownFactor, minCapacityShare*f.capacity, minPacedRate)
-	}
-	f.limiter.setPacedRate(f.rate)
 }
 
-// addTolerance returns the excess of a latency that is toleratedRatio times the one with excess, or 0 if that is higher.
-func addTolerance(excess float64) float64 { return max((1+excess)*toleratedRatio-1, 0) }
-
-func (p *Pacer) getThresholds() (result latencyThresholds) {
+func (p *Pacer) getThresholds() latencyThresholds {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return computeThresholds(p.samples)
+}
+
+func computeThresholds(samples []latencies) (result latencyThresholds) {
 	for kind := range result.limits {
 		var values []time.Duration
-		for _, sample := range p.samples {
+		for _, sample := range samples {
 			if sample[kind] > 0 {
 				values = append(values, sample[kind])
 			}
@@ -136,8 +93,8 @@ func (p *Pacer) getThresholds() (result latencyThresholds) {
 func (p *Pacer) adoptThresholds(offered latencyThresholds) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if offered.sampleCount > p.fetch.thresholds.sampleCount {
-		p.fetch.thresholds = offered
+	if offered.sampleCount > p.fetch.baseline.sampleCount {
+		p.fetch.baseline = offered
 	}
 }
 
@@ -145,7 +102,7 @@ func (p *Pacer) adoptThresholds(offered latencyThresholds) {
 func (p *Pacer) getSpreadInterval(pageCount int64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.fetch.thresholds.sampleCount == 0 {
+	if p.fetch.baseline.sampleCount == 0 {
 		return 0
 	}
 	const maxInterval = time.Second * pagestore.GroupSize * pagestore.PageSize / minSpreadRate
@@ -154,7 +111,7 @@ func (p *Pacer) getSpreadInterval(pageCount int64) time.Duration {
 
 // beginFetch returns the limiter that p adjusts until endFetch. A bytesPerSecond of 0 sets no ceiling.
 func (p *Pacer) beginFetch(bytesPerSecond int64) *transferLimiter {
-	started := &pacedFetch{limiter: newTransferLimiter(), rate: math.Inf(1), thresholds: p.getThresholds()}
+	started := &pacedFetch{limiter: newTransferLimiter(), rateController: rateController{rate: math.Inf(1), baseline: p.getThresholds()}}
 	started.limiter.lowerCeiling(bytesPerSecond)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -87,3 +87,31 @@ func TestPacerKeepsMostOfTheRateOnNoisyHosts(t *testing.T) {
 		t.Log(meanRate)
 	}
 }
+
+// A member that became slow just before the transfer raises the latency above the thresholds, and makes it vary.
+func TestPacerKeepsTheRateBesideASlowMember(t *testing.T) {
+	const hardwareRate = 200e6
+	for seed := range uint64(5) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		meanRate, _ := simulateFetch(t, hardwareRate, getUsualLatency, func(float64) time.Duration {
+			return time.Duration(float64(5*usualLatency) * math.Exp(0.5*random.NormFloat64()))
+		})
+		if meanRate < 0.8*hardwareRate {
+			t.Errorf("seed %d: mean rate = %.0f, expected at least 80%% of %.0f", seed, meanRate, hardwareRate)
+		}
+	}
+}
+
+func TestPacerFindsASaturatedDiskThroughNoise(t *testing.T) {
+	const capacity = 100e6
+	for seed := range uint64(5) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		meanRate, _ := simulateFetch(t, 1.6*capacity, getUsualLatency, func(bytesPerSecond float64) time.Duration {
+			queueFactor := 1 + 6*max(bytesPerSecond/capacity-1, 0)
+			return time.Duration(float64(2*usualLatency) * queueFactor * math.Exp(0.3*random.NormFloat64()))
+		})
+		if meanRate < 0.7*capacity || meanRate > 1.2*capacity {
+			t.Errorf("seed %d: mean rate = %.0f, expected about the capacity of %.0f", seed, meanRate, capacity)
+		}
+	}
+}
