@@ -152,10 +152,7 @@ func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error 
 	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
 		AcquireVersion: m.acquireSourceVersion, ForceCheckpoint: m.forceCheckpoint,
 		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
-		ShouldCompress: func() bool {
-			self := m.replicator.GetAssessment().Self
-			return crossesLink && (self == nil || self.HasCapacity)
-		},
+		ShouldCompress: func() bool { return crossesLink && hasCapacity(m.replicator.GetAssessment()) },
 	})
 }
 

@@ -20,6 +20,8 @@ const (
 	chunkPages = 512
 	// pagesPerWorker is the number of pages that repays the start of a worker.
 	pagesPerWorker = 128
+	// maxBundledBytes bounds the decompressed bundles in the queue, whose memory no caller accounts for.
+	maxBundledBytes = 4 << 20
 )
 
 var scratchPagePool = sync.Pool{New: func() any { return new([pagestore.PageSize]byte) }}
@@ -35,6 +37,8 @@ type Applier struct {
 	// chains holds one run of order for each page.
 	chains [][]uint64
 	pages  [][pagestore.PageSize]byte
+	// bundledBytes counts the operations of the queued bodies that have a bundle.
+	bundledBytes int
 }
 
 // operationIndexBits is the width of the index in an element of Applier.order.
@@ -47,20 +51,24 @@ func NewApplier(store *pagestore.Store) *Applier {
 
 // Add queues the operations in body, a result of SplitEntry, which must not change until Flush.
 func (a *Applier) Add(body []byte) error {
-	for reader := codec.NewReader(body); reader.Len() > 0; {
-		decoded := readOperation(&reader)
-		if err := reader.Err(); err != nil {
-			return err
+	operationBytes := 0
+	err := visitBody(body, func(decoded operation, encoded []byte) error {
+		operationBytes += len(encoded)
+		if decoded.kind == operationResize {
+			return a.resizeSpace(decoded.space, decoded.number)
 		}
-		if decoded.kind != operationResize {
-			pageKey := uint64(decoded.space)<<32 | uint64(decoded.number)
-			a.order = append(a.order, pageKey<<operationIndexBits|uint64(len(a.operations)))
-			a.operations = append(a.operations, decoded)
-		} else if err := a.resizeSpace(decoded.space, decoded.number); err != nil {
-			return err
-		}
+		pageKey := uint64(decoded.space)<<32 | uint64(decoded.number)
+		a.order = append(a.order, pageKey<<operationIndexBits|uint64(len(a.operations)))
+		a.operations = append(a.operations, decoded)
+		return nil
+	})
+	if operationBytes != len(body) {
+		a.bundledBytes += operationBytes
 	}
-	return nil
+	if err == nil && a.bundledBytes > maxBundledBytes {
+		return a.Flush()
+	}
+	return err
 }
 
 func (a *Applier) resizeSpace(space pagestore.Space, pageCount uint32) error {
@@ -84,6 +92,7 @@ func (a *Applier) clearQueue() {
 		a.operations, a.order, a.chains = nil, nil, nil
 	}
 	clear(a.operations)
+	a.bundledBytes = 0
 	a.operations, a.order, a.chains = a.operations[:0], a.order[:0], a.chains[:0]
 }
 

@@ -1,9 +1,12 @@
 package changeset
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/codec"
@@ -108,6 +111,63 @@ func TestLargeChangeIsSplitIntoBoundedEntries(t *testing.T) {
 		header, _, err := SplitEntry(entry)
 		if err != nil || header.Part != uint64(part) || header.IsFinal != (part == len(entries)-1) || len(entry) > maxPartBytes+2*pagestore.PageSize {
 			t.Fatalf("entry %d of %d has %d bytes, header %+v and error %v", part, len(entries), len(entry), header, err)
+		}
+	}
+}
+
+func TestBundlesAreShorterAndHaveTheSameOperations(t *testing.T) {
+	const pageCount = 3000
+	leader, random := openSmallStore(t), rand.NewChaCha8([32]byte{})
+	page := make([]byte, pagestore.PageSize)
+	_, _ = random.Read(page)
+	for number := range uint32(pageCount) { // Each page is incompressible by itself, and similar to the others.
+		_, _ = random.Read(page[:100])
+		require.NoError(t, leader.Writer().WritePage(0, number, page))
+	}
+	change := leader.Writer().Seal()
+	encodeBodies := func(format uint64) (bodies []byte) {
+		encoder := Encoder{ShouldBundle: func() bool { return true }}
+		require.NoError(t, encoder.Encode(change, Header{Format: format}, func(entry []byte) error {
+			_, body, err := SplitEntry(entry)
+			bodies = append(bodies, body...)
+			return err
+		}))
+		return bodies
+	}
+	plain, bundled := encodeBodies(Format050), encodeBodies(Format060)
+	var expanded []byte
+	require.NoError(t, VisitOperations(bundled, func(_ Target, encoded []byte) { expanded = append(expanded, encoded...) }))
+	if len(bundled) > len(plain)/10 || !bytes.Equal(expanded, plain) {
+		t.Fatalf("bundles of %d bytes expand to %d, expected the %d bytes of format 5", len(bundled), len(expanded), len(plain))
+	}
+
+	follower := openSmallStore(t)
+	applier := NewApplier(follower)
+	require.NoError(t, applier.Add(bundled))
+	if len(applier.operations) > 0 {
+		t.Errorf("%d operations remain queued, expected a flush after %d bytes", len(applier.operations), maxBundledBytes)
+	}
+	var applied, replayed [pagestore.PageSize]byte
+	require.NoError(t, follower.Writer().ReadPage(0, pageCount-1, applied[:]))
+	require.NoError(t, ReplayPage(bundled, pagestore.PageID{Number: pageCount - 1}, &replayed))
+	if !bytes.Equal(applied[:], page) || replayed != applied {
+		t.Error("the last page differs from the leader's")
+	}
+}
+
+func TestInvalidBundlesAreMalformed(t *testing.T) {
+	encoder := bundleEncoderPool.Get().(*zstd.Encoder)
+	buildBundle := func(content []byte) []byte {
+		return appendOperation(nil, operation{kind: operationBundle, content: encoder.EncodeAll(content, nil)})
+	}
+	resize := appendOperation(nil, operation{kind: operationResize})
+	for name, body := range map[string][]byte{
+		"uncompressed": appendOperation(nil, operation{kind: operationBundle, content: resize}),
+		"nested":       buildBundle(buildBundle(resize)),
+		"oversized":    buildBundle(bytes.Repeat(resize, maxBundleBytes)),
+	} {
+		if err := VisitOperations(body, func(Target, []byte) {}); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("%s: error = %v, expected ErrMalformed", name, err)
 		}
 	}
 }

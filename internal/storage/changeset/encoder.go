@@ -26,6 +26,9 @@ const (
 
 // Encoder turns changes into entries. It is not safe for concurrent use.
 type Encoder struct {
+	// ShouldBundle, if set, reports whether to spend processor time on the next pages of a large change to make them shorter.
+	ShouldBundle func() bool
+
 	pages    []pagestore.PageID // Those of the current round.
 	encoders []*pageEncoder
 	body     []byte
@@ -41,6 +44,7 @@ type pageEncoder struct {
 	// The operation of each page of the share ends at its element of endOffsets in operations.
 	operations []byte
 	endOffsets []int
+	compressed []byte
 }
 
 // Encode passes the entries of change to emit, which may keep them. It sets header.Part and
@@ -69,14 +73,15 @@ func (e *Encoder) encodeRound(change *pagestore.Change, header *Header, emit fun
 	for len(e.encoders) < shareCount {
 		e.encoders = append(e.encoders, new(pageEncoder))
 	}
-	if err := e.encodeShares(change, shareCount); err != nil {
+	usesBundles := len(e.pages) >= sharePages && header.Format >= Format060 && e.ShouldBundle != nil && e.ShouldBundle()
+	if err := e.encodeShares(change, shareCount, usesBundles); err != nil {
 		return err
 	}
 	e.pages = e.pages[:0]
 	for _, share := range e.encoders[:shareCount] {
 		startOffset := 0
 		for _, endOffset := range share.endOffsets {
-			if len(e.body) >= maxPartBytes || e.pageCount == maxPartPages {
+			if len(e.body) >= maxPartBytes && endOffset > startOffset || e.pageCount == maxPartPages {
 				if err := emit(e.takeEntry(*header)); err != nil {
 					return err
 				}
@@ -90,18 +95,18 @@ func (e *Encoder) encodeRound(change *pagestore.Change, header *Header, emit fun
 }
 
 // encodeShares divides e.pages among the first shareCount of e.encoders.
-func (e *Encoder) encodeShares(change *pagestore.Change, shareCount int) error {
+func (e *Encoder) encodeShares(change *pagestore.Change, shareCount int, usesBundles bool) error {
 	if shareCount == 1 {
-		return e.encoders[0].encodePages(change, e.pages)
+		return e.encoders[0].encodePages(change, e.pages, usesBundles)
 	}
 	var workers errgroup.Group
 	for index := 1; index < shareCount; index++ {
 		workers.Go(func() error {
-			return e.encoders[index].encodePages(change, e.pages[len(e.pages)*index/shareCount:len(e.pages)*(index+1)/shareCount])
+			return e.encoders[index].encodePages(change, e.pages[len(e.pages)*index/shareCount:len(e.pages)*(index+1)/shareCount], usesBundles)
 		})
 	}
 	scheduler.ReleaseWorker()
-	return cmp.Or(e.encoders[0].encodePages(change, e.pages[:len(e.pages)/shareCount]), workers.Wait())
+	return cmp.Or(e.encoders[0].encodePages(change, e.pages[:len(e.pages)/shareCount], usesBundles), workers.Wait())
 }
 
 func (e *Encoder) takeEntry(header Header) []byte {
@@ -123,13 +128,16 @@ func appendResizes(body []byte, change *pagestore.Change) []byte {
 	return body
 }
 
-func (e *pageEncoder) encodePages(change *pagestore.Change, pages []pagestore.PageID) error {
+func (e *pageEncoder) encodePages(change *pagestore.Change, pages []pagestore.PageID, usesBundle bool) error {
 	e.operations, e.endOffsets = e.operations[:0], e.endOffsets[:0]
 	for _, page := range pages {
 		if err := e.appendPage(change, page.Space, page.Number); err != nil {
 			return err
 		}
 		e.endOffsets = append(e.endOffsets, len(e.operations))
+	}
+	if usesBundle {
+		e.bundleOperations()
 	}
 	return nil
 }

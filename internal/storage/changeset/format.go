@@ -88,6 +88,8 @@ const (
 	operationPatch
 	// operationImage replaces a page by content, which is compressed with s2.
 	operationImage
+	// operationBundle stands for the other operations in content, which is compressed with Zstandard. It needs Format060.
+	operationBundle
 )
 
 type operation struct {
@@ -109,7 +111,7 @@ func appendOperation(buffer []byte, appended operation) []byte {
 
 func readOperation(reader *codec.Reader) operation {
 	tag, number := reader.ReadUint(), reader.ReadUint()
-	if tag/pagestore.SpaceCount > uint64(operationImage) || number > math.MaxUint32 {
+	if tag/pagestore.SpaceCount > uint64(operationBundle) || number > math.MaxUint32 {
 		reader.Fail("operation has tag %d and page number %d", tag, number)
 	}
 	decoded := operation{

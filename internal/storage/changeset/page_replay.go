@@ -1,18 +1,12 @@
 package changeset
 
-import (
-	"quorate/internal/platform/codec"
-	"quorate/internal/storage/pagestore"
-)
+import "quorate/internal/storage/pagestore"
 
 // ReplayPage applies the operations of body, a result of SplitEntry, that concern page to its content. It does not
 // verify the result.
 func ReplayPage(body []byte, page pagestore.PageID, content *[pagestore.PageSize]byte) error {
-	for reader := codec.NewReader(body); reader.Len() > 0; {
-		decoded := readOperation(&reader)
+	return visitBody(body, func(decoded operation, _ []byte) error {
 		switch {
-		case reader.Err() != nil:
-			return reader.Err()
 		case decoded.space != page.Space:
 		case decoded.kind == operationResize:
 			if decoded.number <= page.Number {
@@ -20,10 +14,8 @@ func ReplayPage(body []byte, page pagestore.PageID, content *[pagestore.PageSize
 			}
 		case decoded.number == page.Number:
 			base := *content
-			if err := decoded.buildPage(base[:], content[:]); err != nil {
-				return err
-			}
+			return decoded.buildPage(base[:], content[:])
 		}
-	}
-	return nil
+		return nil
+	})
 }
