@@ -140,11 +140,7 @@ func (f *restoreFlags) selectHistory(command *cobra.Command) (archive.Coverage, 
 	case f.previousArchive.keyFile != "":
 		return archive.Coverage{}, errors.New("--previous-archive-key-file needs --previous-archive-url")
 	}
-	coverages, err := f.archive.listCoverage(command)
-	if err != nil {
-		return archive.Coverage{}, err
-	}
-	return archive.SelectHistory(coverages, f.target)
+	return f.archive.selectHistory(command, f.target)
 }
 
 func (f *restoreFlags) selectHistoryWithPrevious(command *cobra.Command) (archive.Coverage, error) {
