@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,8 @@ import (
 	"quorate/internal/harness/faults/history"
 	"quorate/internal/harness/localcluster"
 )
+
+const stackFileName = "goroutines.txt"
 
 // trial is the run of one cluster.
 type trial struct {
@@ -129,8 +133,10 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 		fail(err)
 	}
 	t.isStopping.Store(true)
+	t.events.Info("final checks start", "waiting_epochs", len(t.epochs.sealed))
 	defer time.AfterFunc(t.options.RecoveryTimeout, func() {
-		fail(fmt.Errorf("the final calls and checks exceeded the recovery timeout of %s", t.options.RecoveryTimeout))
+		fail(errors.Join(fmt.Errorf("the final calls and checks exceeded the recovery timeout of %s; %s shows which", t.options.RecoveryTimeout, stackFileName),
+			t.saveStacks()))
 	}).Stop()
 	workers.Wait()
 	t.epochs.sealEpoch(ctx)
@@ -144,6 +150,13 @@ func (t *trial) runPhases(ctx context.Context, fail func(error)) error {
 		return t.checkArchive(ctx)
 	}
 	return err
+}
+
+// saveStacks writes the goroutines of the harness to the trial's directory.
+func (t *trial) saveStacks() error {
+	var stacks bytes.Buffer
+	err := pprof.Lookup("goroutine").WriteTo(&stacks, 2)
+	return errors.Join(err, os.WriteFile(filepath.Join(t.cluster.Directory(), stackFileName), stacks.Bytes(), 0o600))
 }
 
 func (t *trial) startCluster(ctx context.Context) error {
