@@ -3,7 +3,6 @@ package statemachine
 import (
 	"context"
 	"errors"
-	"time"
 
 	"quorate/internal/consensus/raft"
 	"quorate/internal/consensus/replicator"
@@ -64,7 +63,7 @@ func (m *Machine) proposeBatches(ctx context.Context, term raft.Term, batches <-
 			m.options.Logger.Debug("first batch sealed")
 		}
 		header := m.pipeline.Seal(batch)
-		header.Format, header.IsVerification, header.UnixMilliseconds = m.chooseEntryFormat(term), batch.IsVerification, time.Now().UnixMilli()
+		header.Format, header.IsVerification, header.UnixMilliseconds = m.chooseEntryFormat(term), batch.IsVerification, m.stampCommit(ctx, isFirst)
 		if err := encoder.Encode(batch.Change, header, propose); err != nil {
 			m.pipeline.WithdrawLast()
 			return err
