@@ -9,7 +9,6 @@ import (
 	"quorate/internal/node/pipeline"
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/sql/writer"
-	"quorate/internal/storage/changeset"
 )
 
 // proposer is the task that encodes the writer's batches and appends them to the log, so that the
@@ -52,7 +51,7 @@ func (d *localDatabase) StopExecution() error {
 }
 
 func (m *Machine) proposeBatches(ctx context.Context, term raft.Term, batches <-chan *writer.Batch) error {
-	encoder := new(changeset.Encoder)
+	encoder := m.newEncoder()
 	propose := func(entry []byte) error { return m.replicator.Propose(ctx, term, entry) }
 	for isFirst := true; ; isFirst = false {
 		batch, isOpen, _ := scheduler.Receive(context.Background(), batches, &m.Writer.BatchSealed) // The context never ends.
