@@ -31,6 +31,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [consensus-core](decisions/consensus-core.md) | Our own consensus core | current |
 | [consensus-regression-tests](decisions/consensus-regression-tests.md) | Do the tests of consensus fail without their fixes? | review of an earlier release |
 | [console](decisions/console.md) | The console | current |
+| [contexts](decisions/contexts.md) | Many clusters are named in one file, and asked from the command line | current |
 | [default-caveats](decisions/default-caveats.md) | Caveats on identity, backup and access | current |
 | [delta-cache](decisions/delta-cache.md) | The delta cache | current |
 | [delta-records](decisions/delta-records.md) | Delta records | current |
@@ -79,6 +80,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [maintenance-latency](decisions/maintenance-latency.md) | Latency beside maintenance | current |
 | [memory-budget](decisions/memory-budget.md) | One memory budget | current |
 | [migration](decisions/migration.md) | A client copies typed tables into a PostgreSQL database | current |
+| [node-components](decisions/node-components.md) | A node is a set of components around shared subsystems | current |
 | [old-images](decisions/old-images.md) | Timelines, a log's age and counters bound the harm of old images | current |
 | [online-jobs](decisions/online-jobs.md) | Long writes and schema changes beside the writer | current |
 | [operator-faults](decisions/operator-faults.md) | Faults around the identity protocol | current |

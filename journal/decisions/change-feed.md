@@ -32,6 +32,29 @@ An update that keeps the size of a large row changes only an overflow page, whos
 - A loss is declared only when every member has answered. Otherwise a stream fails as unavailable, and the client retries.
 - A slot on a quiet table would pin the changes of the others. `ScannedIndex` lets the cluster skip a range without moving the position that the consumer has stored.
 
+Since readiness waits for it, the speed of that copy matters. A backlog of 481 MiB, three nodes on two cores, one run each:
+
+| Copy | Seconds |
+|---|---|
+| Decode and encode each event | 14.1 |
+| Store a whole segment as it is, after verifying its checksums | 9.9 and 11.3 |
+| Also send the bytes without JSON, which took 74% of the profile | 3.1 |
+
+The guess that the events were the cost was mostly wrong. Only the partial segments at both ends of a gap are still decoded. The copy is not paced by the clients' latency, as a snapshot is.
+
+## Cost
+
+Five nodes and the generator on one shared 32-core machine, 0.4 GB, the rated load for 38 s without churn, and one consumer on a follower. One run each, so the differences in the last three rows are within the noise that other runs have shown.
+
+| | Without a slot | With the consumer |
+|---|---|---|
+| Lag from the leader's commit time to the consumer, p99 in ms | | 5.0 with 0.4 stolen cores; 33 with 9.8 |
+| Cores of the leader | 9.46 | 9.63 |
+| Cores of a follower | 1.56 | 1.78 |
+| The job's p99 for reads and writes, ms | 0.43; 2.88 | 0.45; 3.20 |
+
+An initial snapshot delivered 850,000 rows per second. The lag was not split into stages.
+
 ## What a consumer sees
 
 - Two updates of unique values in one batch can need each other's old value, and their order is gone. They become deletions and insertions.

@@ -52,7 +52,7 @@ func (s *Service) answerCoverage(_ context.Context, origin *membership.Process, 
 	return s.getCoverage(), s.checkMember(origin)
 }
 
-func (s *Service) answerSegmentRange(_ context.Context, origin *membership.Process, request segmentRange) ([]byte, error) {
+func (s *Service) answerSegmentRange(_ context.Context, origin *membership.Process, request segmentRange) (forward.RawResponse, error) {
 	if err := s.checkMember(origin); err != nil {
 		return nil, err
 	}
@@ -87,7 +87,8 @@ func (s *Service) collectCoverage(ctx context.Context) memberCoverage {
 	return answers
 }
 
-// findSource returns the segment that continues furthest from afterIndex, and its member. That is nil if there is none.
+// findSource returns the segment that continues furthest from afterIndex, and its member. That is nil if there is none. At the end
+// of a member's segment, the result is usually its next one.
 func (m memberCoverage) findSource(afterIndex uint64) (source *coverage, found feedlog.Segment) {
 	for index := range m {
 		for _, segment := range m[index].Segments {
@@ -180,8 +181,11 @@ var errRangeComplete = errors.New("the range is complete")
 
 // copySegment extends the range of writer to endIndex.
 func (s *Service) copySegment(ctx context.Context, client *forward.Client, segment feedlog.Segment, writer *feedlog.Writer, endIndex uint64) error {
-	reader := feedlog.NewSegmentReader(&remoteSegment{service: s, ctx: ctx, client: client, next: segmentRange{Name: segment.Name}})
-	err := reader.ReadBatches(segment.SizeBytes, writer.LastIndex(), func(event *change.Event) error {
+	source := &remoteSegment{service: s, ctx: ctx, client: client, next: segmentRange{Name: segment.Name}}
+	if segment.Last == endIndex && writer.CanImport(segment) {
+		return writer.ImportSegment(segment, source)
+	}
+	err := feedlog.NewSegmentReader(source).ReadBatches(segment.SizeBytes, writer.LastIndex(), func(event *change.Event) error {
 		if event.Index > endIndex {
 			return errRangeComplete
 		}

@@ -67,7 +67,7 @@ type Service struct {
 	calls         struct {
 		changeSlot   router.LeaderCall[slotChange, change.Slot]
 		listCoverage router.PeerCall[struct{}, coverage]
-		readSegment  router.PeerCall[segmentRange, []byte]
+		readSegment  router.PeerCall[segmentRange, forward.RawResponse]
 	}
 }
 

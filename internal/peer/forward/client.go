@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -166,6 +167,10 @@ func (c *Client) Call(ctx context.Context, method string, request, response any)
 	call.buffer = codec.AppendBytes(codec.AppendString(call.buffer, method), body)
 	if err := c.roundTrip(ctx, call, nil); err != nil || response == nil {
 		return err
+	}
+	if raw, isRaw := response.(*RawResponse); isRaw {
+		*raw = bytes.Clone(call.buffer)
+		return nil
 	}
 	return json.Unmarshal(call.buffer, response)
 }

@@ -24,7 +24,10 @@ const (
 	maxIdleWorkers = 1024
 )
 
-// CallHandler answers Client.Call. Its result is encoded as JSON. It must not retain request.
+// RawResponse is a result of a CallHandler that is sent without an encoding, for bulk data. The server takes it over.
+type RawResponse []byte
+
+// CallHandler answers Client.Call. Any other result is encoded as JSON. It must not retain request.
 type CallHandler func(ctx context.Context, method string, request json.RawMessage) (any, error)
 
 // server is the leader's end of one stream.

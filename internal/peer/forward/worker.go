@@ -152,7 +152,9 @@ func (w *worker) runHandler() error {
 		return newDecodingError(err)
 	}
 	response, err := w.server.handler(w.ctx, method, request)
-	if err == nil {
+	if raw, isRaw := response.(RawResponse); isRaw {
+		w.returnValue = raw
+	} else if err == nil {
 		w.returnValue, err = json.Marshal(response)
 	}
 	return err

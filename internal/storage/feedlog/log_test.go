@@ -128,6 +128,45 @@ func TestEveryDamagedByteIsReported(t *testing.T) {
 	require.NoError(t, checkSegment(log, segment))
 }
 
+func TestImportedSegmentIsCompleteOrAbsent(t *testing.T) {
+	_, source := writeLog(t, 75)
+	segment := source.ListSegments()[0]
+	file, err := source.OpenSegment(segment.Name)
+	require.NoError(t, err)
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, segment.SizeBytes))
+	require.NoError(t, err)
+	damaged := slices.Clone(content)
+	damaged[len(damaged)/2]++
+	for name, input := range map[string][]byte{"intact": content, "damaged": damaged, "truncated": content[:len(content)-1]} {
+		fileSystem := memoryfs.New()
+		log, err := feedlog.Open(fileSystem, directory)
+		require.NoError(t, err)
+		writer, expectedIndex := log.NewWriter(segment.After, 1), uint64(0)
+		if !writer.CanImport(segment) || log.NewWriter(segment.After+1, 1).CanImport(segment) {
+			t.Fatalf("CanImport(%+v) must hold only at the start of the segment", segment)
+		}
+		if err = writer.ImportSegment(segment, bytes.NewReader(input)); name == "intact" {
+			expectedIndex = segment.Last + 1
+			require.NoError(t, errors.Join(err, writeBatch(writer, expectedIndex)))
+		} else if !errors.Is(err, feedlog.ErrCorrupt) {
+			t.Errorf("%s: error = %v, expected ErrCorrupt", name, err)
+		}
+		require.NoError(t, writer.Close())
+		fileSystem.Crash(1)
+		log, err = feedlog.Open(fileSystem, directory)
+		require.NoError(t, err)
+		coveredIndex := uint64(0)
+		for _, stored := range log.ListSegments() {
+			if require.NoError(t, checkSegment(log, stored)); stored.After == coveredIndex {
+				coveredIndex = stored.Last
+			}
+		}
+		if coveredIndex != expectedIndex {
+			t.Errorf("%s: the log covers %d, expected %d", name, coveredIndex, expectedIndex)
+		}
+	}
+}
+
 func TestTrimRemovesConfirmedSegmentsAndThenTheOldest(t *testing.T) {
 	_, log := writeLog(t, 200)
 	segments := log.ListSegments()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 
@@ -73,6 +74,34 @@ func (w *Writer) WriteEvent(event *change.Event) error {
 		return nil
 	}
 	return w.writePending()
+}
+
+// CanImport reports whether segment continues the range, and is large enough to stay a file of its own.
+func (w *Writer) CanImport(segment Segment) bool {
+	return segment.After == w.lastIndex && segment.SizeBytes >= segmentBytes
+}
+
+// ImportSegment verifies and stores the bytes of another node's segment, for which CanImport holds, without decoding its events.
+func (w *Writer) ImportSegment(segment Segment, source io.Reader) error {
+	if err := w.Close(); err != nil {
+		return err
+	}
+	if err := w.createSegment(); err != nil {
+		return err
+	}
+	reader := NewSegmentReader(io.TeeReader(source, io.NewOffsetWriter(w.file, 0)))
+	var last record
+	for reader.extendTo(segment.SizeBytes); reader.offset < segment.SizeBytes; {
+		var err error
+		if last, err = reader.readRecord(); err != nil {
+			return err
+		}
+	}
+	if !last.isLast || last.index <= segment.After || last.index > segment.Last {
+		return fmt.Errorf("%w: segment %s has no complete batch at its end, between the indexes %d and %d", ErrCorrupt, segment.Name, segment.After, segment.Last)
+	}
+	w.sizeBytes, w.recordedIndex = segment.SizeBytes, last.index
+	return cmp.Or(w.publishIndex(segment.Last), w.Close())
 }
 
 func (w *Writer) createSegment() (err error) {
