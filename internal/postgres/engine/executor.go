@@ -197,7 +197,11 @@ func (e *Executor) Run(statement *query.Statement, inputs *Inputs, results query
 
 func (e *Executor) getEffects() *query.Effects {
 	if e.effects == nil {
-		e.effects = &query.Effects{}
+		allocation := &struct { // The usual effect is the value of one sequence.
+			query.Effects
+			sequences [1]query.SequenceValue
+		}{}
+		e.effects, allocation.Sequences = &allocation.Effects, allocation.sequences[:0]
 	}
 	return e.effects
 }

@@ -2,13 +2,14 @@ package pgwire
 
 import (
 	"quorate/internal/postgres/scan"
+	"quorate/internal/postgres/types"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/wire"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
 )
 
-// This file sends the statements of a PostgreSQL database. They travel as the client's text with undecoded
+// This file sends the statements of a PostgreSQL database. They travel as the client's text with their
 // parameters, and the executing node compiles them.
 
 // newPostgresStatement returns the statement for sql in the current session, without parameters.
@@ -34,9 +35,9 @@ func (c *connection) buildPostgresStatement(run *execution, values []query.Value
 		case isNull:
 			values = append(values, query.Value{})
 		case run.parameterFormats.IsBinary(index):
-			values = append(values, query.NewBlob(data))
+			values = append(values, decodeInteger(query.NewBlob(data), sql.ParameterTypes, index))
 		default:
-			values = append(values, query.NewTextBytes(data))
+			values = append(values, decodeInteger(query.NewTextBytes(data), sql.ParameterTypes, index))
 		}
 	}
 	if run.copy != nil && run.Kind == command.KindCopyFrom {
@@ -44,6 +45,25 @@ func (c *connection) buildPostgresStatement(run *execution, values []query.Value
 	}
 	sql.Parameters = values[start:]
 	return sql, values
+}
+
+// decodeInteger decodes a valid parameter of an integer type here, where that does not delay the single writer.
+func decodeInteger(parameter query.Value, typeOIDs []uint32, index int) query.Value {
+	if index >= len(typeOIDs) {
+		return parameter
+	}
+	dataType := types.FindByOID(typeOIDs[index])
+	if dataType != types.Int8 && dataType != types.Int4 && dataType != types.Int2 {
+		return parameter
+	}
+	parse := (*types.Type).ParseText
+	if parameter.Kind() == query.KindBlob {
+		parse = (*types.Type).ParseBinary
+	}
+	if number, err := parse(dataType, nil, parameter.Bytes()); err == nil {
+		return number
+	}
+	return parameter
 }
 
 // isHiddenWrite reports whether err is the refusal of a write, such as one in a function, by a node that was asked to read.

@@ -15,6 +15,15 @@ func (l Log) findTable(table string) int {
 }
 
 func (l *Log) addRowid(table string, rowid int64) {
+	if *l == nil { // Most logs have one range, which then shares the allocation.
+		first := &struct {
+			tables [1]tableLog
+			ranges [1]rowidRange
+		}{ranges: [1]rowidRange{{rowid, rowid}}}
+		first.tables[0] = tableLog{table: table, ranges: first.ranges[:]}
+		*l = first.tables[:]
+		return
+	}
 	index := l.findTable(table)
 	if index < 0 {
 		*l = append(*l, tableLog{table: table, ranges: []rowidRange{{rowid, rowid}}})
