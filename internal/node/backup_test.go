@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"quorate/internal/harness/require"
@@ -53,7 +54,7 @@ func TestLaggingFollowerServesNoOutdatedBackup(t *testing.T) {
 // A backup of this size is replicated before its checksum has arrived.
 func TestStreamedBackupReplacesTheDatabaseOnlyIfItIsIntact(t *testing.T) {
 	require.LongRun(t)
-	const rowCount = minStreamedBackupBytes>>20 + 1
+	const rowCount = minStreamedFileBytes>>20 + 1
 	cluster := startCluster(t)
 	leader, followers := cluster.waitUntilReady()
 	leader.executeSQL(fmt.Sprintf("INSERT INTO items SELECT value, zeroblob(1 << 20) FROM generate_series(1, %d)", rowCount))
@@ -82,4 +83,42 @@ func TestStreamedBackupReplacesTheDatabaseOnlyIfItIsIntact(t *testing.T) {
 		leader.executeSQL("DELETE FROM items WHERE id > 1")
 	}
 	cluster.expectConsistency()
+}
+
+func TestStreamedSQLiteFileReplacesTheDatabaseOnlyIfItPassesItsCheck(t *testing.T) {
+	require.LongRun(t)
+	const rowCount = minStreamedFileBytes>>20 + 1
+	n := startStandalone(t)
+	n.executeSQL(fmt.Sprintf("INSERT INTO items SELECT value, zeroblob(1 << 20) FROM generate_series(1, %d)", rowCount))
+	n.executeSQL("CREATE TABLE parcels (weight INTEGER, label TEXT)")
+	n.executeSQL("CREATE INDEX by_label ON parcels (upper(label))")
+	n.executeSQL("INSERT INTO parcels VALUES (1, 'fragile')")
+	image, err := n.OpenBackup(t.Context())
+	require.NoError(t, err)
+	intact, err := io.ReadAll(image)
+	require.NoError(t, errors.Join(err, image.Close()))
+	n.executeSQL("DELETE FROM items WHERE id > 1")
+	// SQLite has committed to the file in WAL mode, and the former trailer follows its pages.
+	intact[18], intact[19], intact[27], intact[95] = 2, 2, 1, 1
+
+	corrupt := bytes.Clone(intact)
+	clear(corrupt[len(corrupt)/2:][:1<<20])
+	for message, source := range map[string]io.Reader{
+		"truncated": bytes.NewReader(intact[:3<<20]), "integrity check": bytes.NewReader(corrupt),
+		"withheld": io.MultiReader(bytes.NewReader(intact), iotest.ErrReader(errors.New("withheld"))),
+	} {
+		if _, err := n.Restore(t.Context(), source, true); err == nil || !strings.Contains(err.Error(), message) {
+			t.Errorf("error = %v, expected one with %q", err, message)
+		}
+		n.expectItemCount(1)
+	}
+	for warningCount, source := range [][]byte{intact, bytes.Replace(intact, []byte("FRAGILE"), []byte("FRAGILe"), 1)} {
+		warnings, err := n.Restore(t.Context(), bytes.NewReader(source), true)
+		if require.NoError(t, err); len(warnings) != warningCount {
+			t.Errorf("warnings = %q, expected %d", warnings, warningCount)
+		}
+		n.expectItemCount(rowCount)
+		n.expectInteger("SELECT count(*) FROM parcels WHERE upper(label) = 'FRAGILE'", 1)
+		n.executeSQL("DELETE FROM items WHERE id > 1")
+	}
 }

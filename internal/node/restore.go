@@ -5,22 +5,24 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"quorate/internal/query"
 	"quorate/internal/service/backup"
 	"quorate/internal/sql/importer"
 	"quorate/internal/sql/job"
+	"quorate/internal/sql/sqlite"
 )
 
 const (
 	// restoreWindowSize is the number of steps, each of 1 MiB, that a restore has in flight.
 	restoreWindowSize = 16
-	// A backup of minStreamedBackupBytes is replicated while it arrives, and only its checksum and schema are checked.
-	// The full check of a smaller one takes about a second (journal/decisions/restore.md).
-	minStreamedBackupBytes = 64 << 20
+	// A file of minStreamedFileBytes that needs no conversion is replicated while it arrives. Of such a backup, only the
+	// checksum and schema are checked. The full check of a smaller one takes about a second (journal/decisions/restore.md).
+	minStreamedFileBytes = 64 << 20
 )
 
-var errNoChecksum = errors.New("the backup has no checksum")
+var errNeedsImport = errors.New("the staged pages need a full import")
 
 // restoreRequest is the state of one Restore.
 type restoreRequest struct {
@@ -43,8 +45,10 @@ func (b *backupService) Restore(ctx context.Context, source io.Reader, overwrite
 		return nil, err
 	}
 	reader := bufio.NewReader(source)
-	if sizeBytes := importer.FindBackupBytes(reader); sizeBytes >= minStreamedBackupBytes {
+	if sizeBytes := importer.FindBackupBytes(reader); sizeBytes >= minStreamedFileBytes {
 		err = r.streamBackup(reader, sizeBytes)
+	} else if sizeBytes := importer.FindNativeFileBytes(reader); sizeBytes >= minStreamedFileBytes {
+		err = r.streamNativeFile(reader, sizeBytes)
 	} else if file, importErr := r.importFile(reader); importErr == nil {
 		err = r.sendImportedFile(file)
 	} else {
@@ -76,14 +80,42 @@ func (r *restoreRequest) newSender() job.RestoreSender {
 	}}
 }
 
-// streamBackup stages the pages as they arrive, and makes them live only if the trailer vouches for them. Without a
-// trailer, it imports the staged pages like any other file.
+// streamBackup makes the staged pages live only if the trailer vouches for them.
 func (r *restoreRequest) streamBackup(source io.Reader, sizeBytes int64) error {
-	verifier, sender := backup.NewVerifier(source), r.newSender()
+	verifier, hasTrailer := backup.NewVerifier(source), false
+	return r.streamFile(verifier, sizeBytes, func() (err error) {
+		r.maxKeyTime, hasTrailer, err = verifier.VerifyTrailer()
+		return err
+	}, func(openStaged func() sqlite.File) (err error) {
+		if !hasTrailer {
+			return errNeedsImport
+		}
+		r.warnings, err = importer.CheckSchema(openStaged(), r.machine.Database.TemporaryDirectory, r.checkCanceled)
+		return err
+	})
+}
+
+// streamNativeFile checks every row of the staged pages. Like SQLite, it ignores what follows the declared pages.
+func (r *restoreRequest) streamNativeFile(source *bufio.Reader, sizeBytes int64) error {
+	return r.streamFile(importer.ConvertJournalMode(source), sizeBytes, func() error {
+		_, err := io.Copy(io.Discard, source) // A client refuses its input by withholding the end.
+		r.maxKeyTime = uint64(time.Now().UnixMilli())
+		return err
+	}, func(openStaged func() sqlite.File) (err error) {
+		if r.warnings, err = importer.CheckNativeFile(openStaged, r.machine.Database.TemporaryDirectory, r.checkCanceled); err != nil {
+			return errNeedsImport
+		}
+		return nil
+	})
+}
+
+// streamFile stages sizeBytes of source as they arrive, and then calls finishInput and checkStaged. After errNeedsImport,
+// it imports the staged pages like any other file.
+func (r *restoreRequest) streamFile(source io.Reader, sizeBytes int64, finishInput func() error, checkStaged func(openStaged func() sqlite.File) error) error {
+	sender := r.newSender()
 	var imported *importer.Database
 	sender.CheckStaged = func(restoreID uint64) error {
-		maxKeyTime, hasTrailer, err := verifier.VerifyTrailer()
-		if err != nil {
+		if err := finishInput(); err != nil {
 			return importer.ConvertError(err)
 		}
 		if err := r.waitForLeaderState(r.ctx); err != nil {
@@ -91,27 +123,26 @@ func (r *restoreRequest) streamBackup(source io.Reader, sizeBytes int64) error {
 		}
 		version := r.machine.Store.Acquire()
 		defer version.Release()
-		staged, err := r.machine.Database.OpenStagedFile(version, restoreID)
+		openStaged, err := r.machine.Database.FindStagedFile(version, restoreID)
 		switch {
 		case err != nil:
 			return r.router.ClassifyReadError(err)
-		case staged == nil:
+		case openStaged == nil:
 			return job.ErrRestoreSuperseded
-		case hasTrailer:
-			r.maxKeyTime = maxKeyTime
-			r.warnings, err = importer.CheckSchema(staged, r.machine.Database.TemporaryDirectory, r.checkCanceled)
+		}
+		if err := checkStaged(openStaged); !errors.Is(err, errNeedsImport) {
 			return err
 		}
-		if imported, err = r.importFile(io.NewSectionReader(staged, 0, sizeBytes)); err != nil {
+		if imported, err = r.importFile(io.NewSectionReader(openStaged(), 0, sizeBytes)); err != nil {
 			return err
 		}
-		return errNoChecksum
+		return errNeedsImport
 	}
-	switch err := sender.SendFile(verifier, sizeBytes); {
-	case errors.Is(err, errNoChecksum):
+	switch err := sender.SendFile(source, sizeBytes); {
+	case errors.Is(err, errNeedsImport):
 		return r.sendImportedFile(imported)
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-		return query.NewError(query.ClassInvalid, "restore: the backup is truncated: %v", err)
+		return query.NewError(query.ClassInvalid, "restore: the file is truncated: %v", err)
 	default:
 		return err
 	}

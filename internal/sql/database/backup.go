@@ -9,6 +9,7 @@ import (
 	"quorate/internal/service/backup"
 	"quorate/internal/sql/idempotency"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
 
@@ -55,13 +56,15 @@ func (b *backupReader) Close() error {
 	return nil
 }
 
-// OpenStagedFile returns the pages that the restore with restoreID has staged in version, or nil if it has ended.
-// The file must not be written.
-func (d *Database) OpenStagedFile(version *pagestore.Version, restoreID uint64) (*session.DatabaseFile, error) {
+// FindStagedFile returns a function that opens the pages that the restore with restoreID has staged in version, or nil if
+// it has ended. The files must not be written.
+func (d *Database) FindStagedFile(version *pagestore.Version, restoreID uint64) (openFile func() sqlite.File, _ error) {
 	_, state, err := d.OpenLivePages(version)
 	if err != nil || state.RestoreID != restoreID {
 		return nil, err
 	}
-	staged := LivePages{version: version, space: state.StagingSpace()}
-	return &session.DatabaseFile{Pages: &overlayPages{LivePages: staged, pageCount: staged.PageCount(), changed: d.NewPrivatePages()}}, nil
+	return func() sqlite.File {
+		staged := LivePages{version: version, space: state.StagingSpace()}
+		return &session.DatabaseFile{Pages: &overlayPages{LivePages: staged, pageCount: staged.PageCount(), changed: d.NewPrivatePages()}}
+	}, nil
 }

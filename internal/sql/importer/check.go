@@ -25,7 +25,7 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 		return err
 	}
 	mismatches, err := j.checkInParallel(conn)
-	if err != nil { // One connection has more memory, can repair the file, and reports the same error every time.
+	if err != nil && (j.openStaged == nil || errors.Is(err, errSerialCheck)) { // One connection has more memory, can repair the file, and reports the same error every time.
 		mismatches, err = j.checkAndRepair(conn)
 	}
 	if err == nil {
@@ -37,7 +37,7 @@ func (j *importJob) checkDatabase(conn *sqlite.Conn) error {
 
 // checkAndRepair returns the results of listTypeMismatches for all tables.
 func (j *importJob) checkAndRepair(conn *sqlite.Conn) (mismatches []string, err error) {
-	if err = checkIntegrity(conn); err != nil {
+	if err = checkIntegrity(conn); err != nil && j.openStaged == nil {
 		err = j.rebuildComputedIndexes(conn, err)
 	}
 	if j.isBackup && isDamage(conn, err) {

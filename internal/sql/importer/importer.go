@@ -93,6 +93,8 @@ type importJob struct {
 	directory  string
 	poll       func() *query.Error
 	file       *sqlite.TemporaryFile
+	// openStaged, if set, takes the place of file. The check then leaves any repair to a later Import.
+	openStaged func() sqlite.File
 	// connectionCount is the number of jobs that share the memory limits.
 	connectionCount int
 	isTrusted       bool

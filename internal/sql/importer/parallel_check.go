@@ -38,10 +38,17 @@ type readOnlyFile struct{ sqlite.File }
 func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, errReadOnlyFile }
 func (readOnlyFile) Truncate(int64) error               { return errReadOnlyFile }
 
+func (j *importJob) openReadOnlyFile() sqlite.File {
+	if j.openStaged != nil {
+		return readOnlyFile{j.openStaged()}
+	}
+	return readOnlyFile{j.file}
+}
+
 // checkInParallel does the work of checkAndRepair for a file that needs no repair, and returns an error for any other.
 // It divides integrity_check into a quick_check, which accounts for every page, and a check of each table's indexes.
 func (j *importJob) checkInParallel(conn *sqlite.Conn) (mismatches []string, err error) {
-	if j.file.Size() < minParallelCheckBytes {
+	if j.openReadOnlyFile().Size() < minParallelCheckBytes {
 		return nil, errSerialCheck
 	}
 	indexedTables, err := queryNames(conn, indexedTablesSQL)
@@ -82,7 +89,7 @@ func (j *importJob) runChecks(checks []func(*sqlite.Conn) error) error {
 			return j.poll()
 		}}
 		checkers.Go(func() error {
-			return checker.useDatabase(readOnlyFile{j.file}, func(conn *sqlite.Conn) (err error) {
+			return checker.useDatabase(j.openReadOnlyFile(), func(conn *sqlite.Conn) (err error) {
 				for index := startedCount.Add(1) - 1; index < int64(len(checks)) && err == nil; index = startedCount.Add(1) - 1 {
 					err = checks[index](conn)
 				}

@@ -1,11 +1,14 @@
 package job
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 
 	"quorate/internal/platform/scheduler"
+	"quorate/internal/platform/timeutil"
 )
 
 // restoreChunkBytes is the size of the pages in one RestoreStep, before compression.
@@ -31,7 +34,7 @@ func (s RestoreSender) SendFile(source io.Reader, sizeBytes int64) error {
 	}
 	err := s.sendPages(source, sizeBytes, step)
 	if err == nil && s.CheckStaged != nil {
-		err = s.CheckStaged(step.RestoreID)
+		err = s.runCheck(step, sizeBytes)
 	}
 	if step.Action, step.Offset = RestoreFinish, sizeBytes; err == nil {
 		err = s.Send(step)
@@ -41,6 +44,21 @@ func (s RestoreSender) SendFile(source io.Reader, sizeBytes int64) error {
 		_ = s.Send(step) // If this fails too, the staged pages expire.
 	}
 	return err
+}
+
+// runCheck calls s.CheckStaged, and meanwhile sends steps without pages, which keep the restore from timing out.
+func (s RestoreSender) runCheck(step RestoreStep, sizeBytes int64) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var keepalive sync.WaitGroup
+	defer keepalive.Wait()
+	defer cancel()
+	step.Action, step.Offset = RestorePages, sizeBytes
+	keepalive.Go(func() {
+		for timeutil.Sleep(ctx, restoreIdleTimeout/10) {
+			_ = s.Send(step) // The last step reports a lasting failure.
+		}
+	})
+	return s.CheckStaged(step.RestoreID)
 }
 
 // sentChunk is a running call of Send. err is valid once done is closed, and includes that of every earlier chunk.

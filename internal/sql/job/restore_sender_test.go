@@ -41,6 +41,26 @@ func TestRestoreStepsThatOvertakeOthersAreRepeated(t *testing.T) {
 	})
 }
 
+func TestLongCheckKeepsTheRestoreFromTimingOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lastStepTime := time.Now()
+		sender := RestoreSender{
+			Send: func(step RestoreStep) error {
+				if time.Since(lastStepTime) >= restoreIdleTimeout {
+					return ErrRestoreSuperseded
+				}
+				lastStepTime = time.Now()
+				return nil
+			},
+			CheckStaged: func(uint64) error {
+				time.Sleep(3 * restoreIdleTimeout)
+				return nil
+			},
+		}
+		require.NoError(t, sender.SendFile(bytes.NewReader(make([]byte, 4096)), 4096))
+	})
+}
+
 func TestRestoreStepHasTheEncodingOfRelease050(t *testing.T) {
 	type releasedStep struct{ CompressedPages []byte }
 	expected := bytes.Repeat([]byte("page"), 1024)
