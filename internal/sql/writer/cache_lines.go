@@ -10,6 +10,7 @@ func (w *write) listCallerMemory() {
 	for index := 0; index < len(statements) && !w.callerMemory.IsFull(); index++ {
 		w.callerMemory.AddString(statements[index].SQL)
 		cpucache.AddSlice(&w.callerMemory, statements[index].Parameters)
+		cpucache.AddSlice(&w.callerMemory, statements[index].ParameterTypes)
 		for position := range statements[index].Parameters {
 			cpucache.AddSlice(&w.callerMemory, statements[index].Parameters[position].Bytes())
 		}

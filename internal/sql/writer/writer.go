@@ -80,6 +80,8 @@ type Writer struct {
 	observeEpoch func(*Epoch)
 	startJobs    func(*Head, *Epoch) SealObserver
 	moveTracker  MoveTracker
+	// observeSlowWrite is nil without SetSlowWriteObserver.
+	observeSlowWrite func(command *Command, needsJob bool)
 	// listPendingRequests is nil without SetPendingRequestSource.
 	listPendingRequests func(database.Records) []query.Request
 	// committedIndex is the log index of the last finished batch, or of the version at Start.
