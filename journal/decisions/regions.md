@@ -38,7 +38,24 @@ leave the cluster there. The joint change is safe for disjoint sets, and the exi
 ## Measurements
 
 The manual's drill on six nodes with TLS, users and an archive, 1 GB of data and three shared cores, one run: a switchover took 0.07 and 0.5 s. The promotion took 3.5 s, of which 3 s is the command's wait for the
-paused voters, and full strength 4.6 s more. Larger data and a real distance were not measured.
+paused voters, and full strength 4.6 s more.
+
+Do a distance and the size change that? Three voters with 8 cores, three replicas with 4 and a client, each on its own virtual machine, with 10.5 GiB and 80 ms between the regions.
+That is about the most at which a replica's disk holds two copies. One run each, without TLS; the round trip inside a region was 2 to 5 ms.
+
+| Measure | Result |
+|---|---|
+| Write p99 at 10,000 requests/s, in three periods of 5 s, with the replicas near | 25, 17, 17 ms |
+| With the replicas behind 300 ms, 2% loss and 4 Mbit/s | 16, 20, 14 ms |
+| With the replicas at 80 ms | 37 to 117 ms. The host took 3.2 of the leader's cores in this run, and the leader's own p99 of a commit was 29 ms. A later run at the same distance had 12 to 13 ms |
+| A read on a replica | 89 ms at the median: one round trip, and the leader's confirmation |
+| Switchover under that load, there and back | 0.84 and 0.38 s; the longest gap between writes was 414 ms; no write lost |
+| Promotion after a partition | 4.2 s, and the first write after 4.6 s. 3 s are the wait for the voters |
+| Until three voters | 57 s, during which the new writes are on one disk |
+| The old region after the partition had healed | Fenced. Its last acknowledgement came before the next command could start |
+
+The run at 80 ms first looked like a commit that waits for a replica, since its p99 was 91 ms; the slower replicas then disproved that. After the switchover, the 300 connections that stayed in the
+old region carried 3,500 requests/s, one for each round trip, so 5,503 of the offered requests timed out. Clients have to move with the voters.
 
 A model-written review ran 24 switchovers with a kill, wipe or pause, and 17 promotions with kills during them, and found no lost write, stale read or second history. With all replicas paused, the longest gap between writes was 14 ms.
 It found that replicas which had rebooted since the loss could not be promoted, because the command looked for the incarnation in their rows.
