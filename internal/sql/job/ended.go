@@ -26,6 +26,9 @@ func (failureFinder) EndStatement(outcome query.Outcome) error {
 
 // recordEnd keeps the outcome of j, without the text of its error, which can quote values.
 func (m *Manager) recordEnd(j *job) {
+	if j.report != nil && j.report.isOptional { // A loop of them would displace all others.
+		return
+	}
 	if j.kind == api.JobCleanup || !j.isInCurrentEpoch() { // After a leader change, the outcome is unknown here.
 		return
 	}

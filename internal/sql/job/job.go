@@ -41,6 +41,8 @@ type job struct {
 	lockRequest *query.Request
 	// rows is set if the job runs a client's statements.
 	rows *writer.RowClaim
+	// report is set if it runs one command.
+	report *longWriteReport
 
 	// batchedRequest is set for a batched statement, whose result others may read once done is closed.
 	batchedRequest *query.Request
@@ -140,6 +142,7 @@ func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (wr
 	})
 	switch {
 	case commitError == nil:
+		j.pacer.report.CommandCount = report.CommandCount
 		return j.epoch.NewResult(answer, report, records), runError
 	case hasFailed:
 		return writer.Result{}, getEpochEnd(commitError)

@@ -32,6 +32,9 @@ type longWrite struct {
 func (j *job) runLongWrite(command *writer.Command) (result writer.Result, err error) {
 	l := &longWrite{job: j, command: command, usedTables: map[string]bool{}}
 	defer func() { l.lockedRows.Release() }()
+	if j.report.isOptional {
+		return l.runOptionalAttempt()
+	}
 	err = errConflict
 	for count := 0; count < maxAttemptCount && (errors.Is(err, errConflict) || errors.Is(err, session.ErrNeedsJournal)); count++ {
 		if result, err = newWriteAttempt(l).run(); errors.Is(err, errConflict) {
@@ -54,6 +57,14 @@ func (j *job) runLongWrite(command *writer.Command) (result writer.Result, err e
 	return j.runFinalStepWithRowLocks(command, func(head *writer.Head) (writer.Outcome, error) {
 		return head.Run(command, writer.RunOptions{IsUnlimited: true, CheckCanceled: j.checkCanceled, Rows: j.rows})
 	})
+}
+
+func (l *longWrite) runOptionalAttempt() (writer.Result, error) {
+	result, err := newWriteAttempt(l).run()
+	if errors.Is(err, errConflict) || errors.Is(err, errUnsupported) || errors.Is(err, session.ErrNeedsJournal) {
+		err = errPrefersWriter
+	}
+	return result, err
 }
 
 // lockAfterConflict precedes an attempt.

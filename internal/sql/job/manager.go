@@ -37,9 +37,10 @@ type Manager struct {
 	ReadClusterTime func(context.Context) (time.Time, error)
 	// CanResumeBuilds reports whether every later leader keeps the logs of index builds. It must be set before Start.
 	CanResumeBuilds func() bool
-	// StagedLease and MaxSortBytes replace their defaults if they are positive. Only tests set them.
-	StagedLease  time.Duration
-	MaxSortBytes int64
+	// The next three fields replace their defaults if they are positive. Only tests set them.
+	MaxDirectPageCount int
+	StagedLease        time.Duration
+	MaxSortBytes       int64
 
 	database                 *database.Database
 	writer                   *writer.Writer
@@ -49,7 +50,8 @@ type Manager struct {
 	startedCount, endedCount atomic.Uint64
 	keepers                  sync.WaitGroup
 	// keyFinders holds the *keyFinder of each running batched statement by its ID.
-	keyFinders sync.Map
+	keyFinders     sync.Map
+	slowStatements slowStatements
 
 	mutex     sync.Mutex
 	jobs      []*job // In the order of their start.
@@ -71,6 +73,7 @@ func NewManager(source *database.Database, target *writer.Writer) *Manager {
 	target.SetPendingRequestSource(listBatchedRequests)
 	m := &Manager{database: source, writer: target, runningSlots: make(chan struct{}, maxRunningCount), vacuumSlot: make(chan struct{}, 1)}
 	target.SetMoveTracker(moveTracker{m})
+	target.SetSlowWriteObserver(m.slowStatements.add)
 	target.SetJobStarter(m.loadStagedSets)
 	return m
 }
@@ -129,9 +132,12 @@ func (m *Manager) Execute(ctx context.Context, command *writer.Command) (writer.
 
 func (m *Manager) executeAttempt(ctx context.Context, command *writer.Command) (writer.Result, error) {
 	for {
-		result, err := m.writer.Execute(ctx, command)
+		result, err := m.executeSlowStatement(ctx, command)
+		if errors.Is(err, errPrefersWriter) {
+			result, err = m.writer.Execute(ctx, command)
+		}
 		if errors.Is(err, writer.ErrNeedsJob) {
-			result, err = m.runJobOnGoroutine(ctx, new(*command)) // The copy keeps short commands off the heap.
+			result, err = m.runJobOnGoroutine(ctx, new(*command), new(longWriteReport)) // The copy keeps short commands off the heap.
 		}
 		if !errors.Is(err, writer.ErrKeyPending) {
 			return result, err
@@ -155,17 +161,17 @@ func (m *Manager) hasAtomicJob(key string) bool {
 }
 
 // runJobOnGoroutine keeps the job off the scheduler's workers. As a task it would occupy one after each step.
-func (m *Manager) runJobOnGoroutine(ctx context.Context, command *writer.Command) (result writer.Result, err error) {
+func (m *Manager) runJobOnGoroutine(ctx context.Context, command *writer.Command, report *longWriteReport) (result writer.Result, err error) {
 	var ended scheduler.Event
 	go func() {
-		result, err = m.runJob(ctx, command)
+		result, err = m.runJob(ctx, command, report)
 		ended.Set()
 	}()
 	_ = ended.Wait(context.Background()) // It cannot fail. The job itself observes ctx.
 	return result, err
 }
 
-func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result writer.Result, err error) {
+func (m *Manager) runJob(ctx context.Context, command *writer.Command, report *longWriteReport) (result writer.Result, err error) {
 	e, err := m.getEpoch()
 	if err != nil {
 		return writer.Result{}, err
@@ -192,7 +198,7 @@ func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result w
 		kind, run = api.JobSchemaChange, (*job).runSchemaChange
 	}
 	j := m.addJob(ctx, e, newStatus(kind, request))
-	j.rows = e.NewRowClaim(command)
+	j.rows, j.report = e.NewRowClaim(command), report
 	defer func() {
 		j.rows.Release()
 		j.result, j.err = result, err
@@ -205,7 +211,7 @@ func (m *Manager) runJob(ctx context.Context, command *writer.Command) (result w
 			result, err = run(j, command)
 			return err
 		})
-		if _, isReuse := errors.AsType[writer.KeyReuseError](err); err != nil && !isReuse {
+		if _, isReuse := errors.AsType[writer.KeyReuseError](err); err != nil && !isReuse && !errors.Is(err, errPrefersWriter) {
 			err = writer.ClassifyFailure(err) // A local failure precedes the final step.
 		}
 		return result, err

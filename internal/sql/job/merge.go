@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -15,10 +16,14 @@ import (
 const (
 	// maxDirectPageCount is the number of existing pages that the final step of a merge may write. A larger
 	// change is staged first.
-	maxDirectPageCount = 256
+	maxDirectPageCount = 2560
 	// shrinkPageCount is the part of the staging space that one step removes.
 	shrinkPageCount = 16384
 )
+
+func (m *Manager) getMaxDirectPageCount() int {
+	return cmp.Or(m.MaxDirectPageCount, maxDirectPageCount)
+}
 
 // merge is the part of a workspace's changes that must take effect in one step.
 type merge struct {
@@ -44,7 +49,7 @@ func (w *workspace) prepareMerge(hasConflict func() bool) (*merge, error) {
 		transferred.SetTo(uint(number), number != 0 && !unused.Test(uint(number)) && !w.unmerged.Test(uint(number)))
 	}
 	existing := transferred.Difference(&w.usable)
-	if existing.Count() > maxDirectPageCount {
+	if int(existing.Count()) > w.job.manager.getMaxDirectPageCount() {
 		err = m.stageBitmap(existing)
 	} else {
 		transferred.InPlaceDifference(existing)

@@ -193,7 +193,7 @@ func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value
 
 func (k *retentionKeeper) deleteAsLongWrite(command *writer.Command) (int64, error) {
 	command.Request.SchemaVersion, command.Request.Statements[0].LockTimeout = k.schemaVersion, longDeletionLockTimeout
-	result, err := k.manager.runJob(k.ctx, command)
+	result, err := k.manager.runJob(k.ctx, command, new(longWriteReport))
 	if err != nil {
 		return 0, err
 	}

@@ -34,10 +34,11 @@ var errMergeBehind = errors.New("the workspace lacks too many concurrent changes
 //  1. It checks that the writes in between have changed nothing that the command has searched (searchScope), and
 //     neither its rows nor the ends of their foreign keys (rowchange.Footprint).
 //  2. It applies their rows to the workspace's copies of the written tables, which also finds duplicate keys.
-//  3. It gives the changed pages of the copies reserved numbers, and stores them where no b-tree refers to them yet.
+//  3. Beyond maxDirectPageCount, it gives the changed pages of the copies reserved numbers, and stores them where no
+//     b-tree refers to them yet.
 //  4. If the command treats each row by itself, it runs the command for the rows that have changed.
 //
-// The last round is short, and runs in the step that replaces the roots of the written tables.
+// The last round is short, and runs in the step that overwrites the roots and the other changed pages.
 type rowMerge struct {
 	*writeAttempt
 	outcome writer.Outcome
@@ -248,11 +249,11 @@ func (m *rowMerge) runLastRound(head *writer.Head, round *mergeRound) (writer.Ou
 	if err := w.storeNewPages(phase{}, listPages(&w.unstored)); err != nil {
 		return writer.Outcome{}, err
 	}
-	rootPages, err := m.trees.loadRoots()
+	pages, err := m.trees.loadOverwrittenPages()
 	if err != nil {
 		return writer.Outcome{}, err
 	}
-	return m.getOutcome(), m.commit(head, nil, func(head *writer.Head) error { return m.trees.publish(head, rootPages) })
+	return m.getOutcome(), m.commit(head, nil, func(head *writer.Head) error { return m.trees.publish(head, pages) })
 }
 
 // getOutcome returns the result of the command with the rows of its repetitions.

@@ -13,18 +13,24 @@ import (
 )
 
 // shadowTrees keeps the workspace's copies of some b-trees valid while the newest version changes the same b-trees, and
-// finally replaces those by writing only their roots.
+// finally replaces those by writing a bounded number of their pages.
 //
-// Invariant after rebase: each page of a copy is a root, is reserved, or is shared, that is, has the same content in the
-// same b-tree of the workspace's base. The workspace has changed no other page but its header.
+// Invariant after rebase: each page of a copy is a root, is reserved, is in overwritten, or is shared, that is, has the same
+// content in the same b-tree of the workspace's base. The workspace has changed no other page but its header.
 type shadowTrees struct {
 	workspace *workspace
 	// original follows the b-trees in the base.
 	original treePages
 	// replaced holds the pages of original that the copies do not share. The publication frees them.
 	replaced bitset.BitSet
+	// overwritten holds the b-tree pages of original that the publication overwrites in place. Those need no second copy and
+	// travel as patches, but delay other writes.
+	overwritten      bitset.BitSet
+	overwrittenCount int
 	// parents is valid for the b-tree pages of the copies, and for the overflow pages that locateParents has met.
 	parents parentMap
+	// unparsedLeaves holds the changed leaves whose overflow pages are not in parents yet.
+	unparsedLeaves bitset.BitSet
 
 	// The remaining fields belong to one call of rebase. moved holds the pages that need a reserved number, and hasPointers
 	// those changed pages that point to others.
@@ -96,6 +102,10 @@ func (s *shadowTrees) separateFromOriginal(file *fileformat.File, written *bitse
 			}
 		}
 	}
+	for number := range s.overwritten.Difference(&s.original.members).EachSet() { // Another b-tree may own it by now.
+		s.setOverwritten(uint32(number), false)
+		w.recentWrites.Set(number)
+	}
 	changedNumbers := listPages(&w.recentWrites)
 	if err := s.locateParents(changedNumbers); err != nil {
 		return err
@@ -104,6 +114,16 @@ func (s *shadowTrees) separateFromOriginal(file *fileformat.File, written *bitse
 		return err
 	}
 	return s.movePages()
+}
+
+func (s *shadowTrees) setOverwritten(number uint32, isOverwritten bool) {
+	switch wasOverwritten := s.overwritten.Test(uint(number)); {
+	case isOverwritten && !wasOverwritten:
+		s.overwrittenCount++
+	case wasOverwritten && !isOverwritten:
+		s.overwrittenCount--
+	}
+	s.overwritten.SetTo(uint(number), isOverwritten)
 }
 
 // discardFreePages empties the freelist of the workspace. SQLite must not reuse a page that the newest version owns.
@@ -121,11 +141,13 @@ func (s *shadowTrees) discardFreePages() error {
 	for number := range free.EachSet() {
 		w.changed.Remove(uint32(number))
 		w.recentWrites.Clear(number)
+		s.unparsedLeaves.Clear(number)
 		if w.usable.Test(number) {
 			w.unstored.Clear(number)
 			reserved = append(reserved, uint32(number))
 		} else {
 			s.replaced.Set(number)
+			s.setOverwritten(uint32(number), false)
 		}
 	}
 	w.recentWrites.Clear(0)
@@ -155,6 +177,12 @@ func (s *shadowTrees) locateParents(changedNumbers []uint32) error {
 		})
 	}
 	for _, number := range changedNumbers {
+		if err := w.ReadPage(number, s.page[:]); err != nil {
+			return err
+		}
+		if s.unparsedLeaves.SetTo(uint(number), s.page.IsLeaf()); s.page.IsLeaf() {
+			continue
+		}
 		if err := recordPointers(number); err != nil {
 			return err
 		}
@@ -162,6 +190,13 @@ func (s *shadowTrees) locateParents(changedNumbers []uint32) error {
 	}
 	if !hasOverflow {
 		return nil
+	}
+	for _, number := range listPages(&s.unparsedLeaves) {
+		if s.unparsedLeaves.Clear(uint(number)); w.changed.Contains(number) {
+			if err := recordPointers(number); err != nil {
+				return err
+			}
+		}
 	}
 	for _, number := range listPages(&w.recentReads) {
 		if number != 0 && !w.changed.Contains(number) && !s.replaced.Test(uint(number)) {
@@ -173,12 +208,12 @@ func (s *shadowTrees) locateParents(changedNumbers []uint32) error {
 	return nil
 }
 
-// selectMovedPages sets s.moved to the changed pages that are not reserved, and their ancestors. A page that equals its
-// original in file stays shared instead, which is usual where only concurrent writes have changed it.
+// selectMovedPages sets s.moved to the changed pages that are not reserved and cannot be overwritten, and to those of their
+// ancestors. A page that equals its original in file stays shared instead, which is usual where only concurrent writes have changed it.
 func (s *shadowTrees) selectMovedPages(changedNumbers []uint32, file *fileformat.File) error {
 	w := s.workspace
 	isMovable := func(number uint32) bool {
-		return !w.usable.Test(uint(number)) && !slices.Contains(s.original.roots, number)
+		return !w.usable.Test(uint(number)) && !s.overwritten.Test(uint(number)) && !slices.Contains(s.original.roots, number)
 	}
 	s.moved.ClearAll()
 	for _, number := range changedNumbers {
@@ -194,6 +229,10 @@ func (s *shadowTrees) selectMovedPages(changedNumbers []uint32, file *fileformat
 			}
 		}
 		for ; isMovable(number) && !s.moved.Test(uint(number)); number = s.parents.get(number) {
+			if s.overwrittenCount < w.job.manager.getMaxDirectPageCount() && s.original.members.Test(uint(number)) {
+				s.setOverwritten(number, true)
+				break
+			}
 			if s.parents.get(number) == 0 {
 				return fmt.Errorf("%w: the changed page %d has no known parent", errUnsupported, number)
 			}
@@ -203,6 +242,7 @@ func (s *shadowTrees) selectMovedPages(changedNumbers []uint32, file *fileformat
 	for _, number := range changedNumbers {
 		if isMovable(number) && !s.moved.Test(uint(number)) {
 			w.changed.Remove(number)
+			s.unparsedLeaves.Clear(uint(number))
 		}
 	}
 	return nil
@@ -252,20 +292,32 @@ func (s *shadowTrees) movePages() error {
 		w.changed.Renumber(number, newNumbers[index])
 		w.unstored.Set(uint(newNumbers[index]))
 		s.replaced.Set(uint(number))
+		s.unparsedLeaves.SetTo(uint(newNumbers[index]), s.unparsedLeaves.Test(uint(number))).Clear(uint(number))
 	}
 	return nil
 }
 
-// loadRoots returns the argument of publish.
-func (s *shadowTrees) loadRoots() ([]fileformat.Page, error) {
-	return s.workspace.loadPages(s.original.roots)
+func (s *shadowTrees) listOverwrittenPages() []uint32 {
+	return append(listPages(&s.overwritten), s.original.roots...)
+}
+
+// loadOverwrittenPages returns the argument of publish, which is valid until the workspace changes.
+func (s *shadowTrees) loadOverwrittenPages() (pages []*fileformat.Page, _ error) {
+	for _, number := range s.listOverwrittenPages() {
+		page, err := s.workspace.changed.GetPage(number)
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, (*fileformat.Page)(page))
+	}
+	return pages, nil
 }
 
 // publish replaces the b-trees of head, which must be the base, by the copies. The reserved pages must have been stored.
-func (s *shadowTrees) publish(head *writer.Head, rootPages []fileformat.Page) error {
+func (s *shadowTrees) publish(head *writer.Head, pages []*fileformat.Page) error {
 	w := s.workspace
-	for index, root := range s.original.roots {
-		if err := head.WritePage(root, &rootPages[index]); err != nil {
+	for index, number := range s.listOverwrittenPages() {
+		if err := head.WritePage(number, pages[index]); err != nil {
 			return err
 		}
 	}

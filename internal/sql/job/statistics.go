@@ -68,8 +68,8 @@ func (m *Manager) startStatisticsKeeper(e *epoch) {
 	keeper, interval := &statisticsKeeper{manager: m, epoch: e, attemptedRowCounts: map[string]int{}}, cmp.Or(m.StatisticsInterval, statisticsInterval)
 	m.keepers.Go(func() {
 		for timeutil.Sleep(e.Context, interval) {
-			// The new statistics would make a running job start again.
-			if startedCount, endedCount := m.CountJobs(); startedCount == endedCount {
+			// The new statistics would make a running job start again. A loop of short ones must not prevent them.
+			if len(m.findJobs(func(j *job) bool { return time.Since(j.getStatus().StartedAt) > time.Second })) == 0 {
 				_ = keeper.runRound() // The next round tries again.
 			}
 		}

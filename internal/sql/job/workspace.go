@@ -139,8 +139,12 @@ func (w *workspace) openSession(config session.Config, hasJournal bool) (*sessio
 		return nil, err
 	}
 	connection.ObserveExplicitRowids(w.rowids.RecordExplicitRowids)
-	// The cache size bounds the memory of a sort.
-	err = connection.ExecuteTrusted("PRAGMA cache_size=-16384")
+	// The cache size bounds the memory of a sort. A short job would spend a third of its time on the page faults of a large one.
+	cachePragma := "PRAGMA cache_size=-16384"
+	if report := w.job.report; report != nil && report.isOptional {
+		cachePragma = "PRAGMA cache_size=-1024"
+	}
+	err = connection.ExecuteTrusted(cachePragma)
 	if err == nil {
 		err = connection.SetJournal(hasJournal)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/database"
@@ -28,10 +29,13 @@ type writeAttempt struct {
 	statementTimer writer.StatementTimer
 	schemaVersion  uint64
 	schema         *schemaIndex
-	// pageWatch and keyWatch receive the concurrent writes.
-	pageWatch writer.PageWatch
-	keyWatch  rowchange.KeyWatch
-	searches  searchWatch
+	// isAnswered says that the command must not run, and that the writer has its result.
+	isAnswered bool
+	// pageWatch and keyWatch receive the concurrent writes while isWatching is set.
+	isWatching bool
+	pageWatch  writer.PageWatch
+	keyWatch   rowchange.KeyWatch
+	searches   searchWatch
 	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
 	sequences *sequenceMerge
 	// isMergingRows is set once pageWatch no longer decides. isReplaying is set while the changes are those of other writes.
@@ -121,13 +125,21 @@ func (a *writeAttempt) run() (result writer.Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	if a.isAnswered {
+		return result, errPrefersWriter
+	}
+	startTime, commandCount := time.Now(), a.pacer.report.CommandCount
 	outcome, err := a.executeCommand()
+	a.report.executionTime = time.Since(startTime)
+	defer func() { a.report.hasConcurrentWrites = a.pacer.report.CommandCount != commandCount }()
 	if reason := a.checkAttempt(); reason != nil {
 		return result, reason
 	}
 	switch {
 	case err != nil:
 		return result, err
+	case outcome.Failure != nil && a.report.isOptional: // The writer first waits for the transactions that are removing the cause.
+		return result, errPrefersWriter
 	case outcome.Failure != nil: // It has failed on a version that was the newest during the request, and has no effect.
 		return a.runFinalStep(a.command, func(*writer.Head) (writer.Outcome, error) { return outcome, nil })
 	}
@@ -145,11 +157,18 @@ func (a *writeAttempt) close() {
 	if a.footprint != a.lockedRows {
 		a.footprint.Release()
 	}
-	a.undoInStep(a.stopWatching)
+	if a.isWatching {
+		a.undoInStep(a.stopWatching)
+	}
 	a.workspace.close()
 }
 
 func (a *writeAttempt) startWatching(head *writer.Head) {
+	if a.report.isPredicted { // The writer has not looked up the idempotency key.
+		_, isAnswered, err := writer.NewAnswer(a.command).Find(head)
+		a.isAnswered = isAnswered || err != nil
+	}
+	a.isWatching = true
 	head.AddPageWatch(&a.pageWatch)
 	head.AddKeyWatch(&a.keyWatch)
 	a.lockAfterConflict(head)
@@ -161,6 +180,7 @@ func (a *writeAttempt) startWatching(head *writer.Head) {
 }
 
 func (a *writeAttempt) stopWatching(head *writer.Head) {
+	a.isWatching = false
 	head.RemovePageWatch(&a.pageWatch)
 	head.RemoveKeyWatch(&a.keyWatch)
 }

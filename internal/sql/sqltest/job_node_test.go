@@ -36,7 +36,7 @@ func (n *jobNode) getOptions() Options {
 			BlockingTimeout: query.NoTimeout, LongWriteThreshold: time.Nanosecond, IdempotencyRetention: time.Second,
 			MaxBatchWrites: 1, ShortPollCount: 2,
 		},
-		OnJobPhase: n.enterPhase,
+		OnJobPhase: n.enterPhase, MaxDirectPageCount: 256,
 	}
 }
 

@@ -21,13 +21,14 @@ import (
 
 // Options configures OpenLeader. A zero field selects its default.
 type Options struct {
-	Database     database.Options
-	Writer       writer.Options
-	Transactions transaction.Options
-	ReaderCount  int
-	OnJobPhase   func(api.Job)
-	StagedLease  time.Duration
-	MaxSortBytes int64
+	Database           database.Options
+	Writer             writer.Options
+	Transactions       transaction.Options
+	ReaderCount        int
+	OnJobPhase         func(api.Job)
+	StagedLease        time.Duration
+	MaxSortBytes       int64
+	MaxDirectPageCount int
 	// ResumesBuilds lets an index build outlive its epoch, as from cluster version 6 on.
 	ResumesBuilds bool
 }
@@ -62,7 +63,7 @@ func OpenLeader(t testing.TB, store *pagestore.Store, options Options) *Leader {
 	l.Pool = reader.NewPool(l.Database, cmp.Or(options.ReaderCount, 256))
 	l.Jobs = job.NewManager(l.Database, l.Writer)
 	l.Jobs.OnPhase, l.Jobs.CanResumeBuilds = options.OnJobPhase, func() bool { return options.ResumesBuilds }
-	l.Jobs.StagedLease, l.Jobs.MaxSortBytes = options.StagedLease, options.MaxSortBytes
+	l.Jobs.StagedLease, l.Jobs.MaxSortBytes, l.Jobs.MaxDirectPageCount = options.StagedLease, options.MaxSortBytes, options.MaxDirectPageCount
 	l.Manager = transaction.NewManager(l.Database, l.Writer, l.Jobs, options.Transactions)
 	l.StartWriter()
 	l.Close = sync.OnceFunc(func() {

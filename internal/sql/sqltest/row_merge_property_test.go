@@ -80,6 +80,7 @@ func TestLongWritesBesideWritesToTheirTablesEqualPlainSQLite(t *testing.T) {
 			setup := strings.Join(generator{rand.New(rand.NewPCG(seed, 0))}.drawMergeSchema(), ";\n")
 			run := startComparison(t, executionMode{usesJobs: true}, openPlainDatabase(t, 0, setup).readFile())
 			t.Log(setup)
+			run.node.Jobs.MaxDirectPageCount = [...]int{1, 24, 1 << 20}[seed%3]
 			for _, write := range runMergedWrites(run.node, seed) {
 				run.compareTransaction(write.statements, write.results, false)
 			}

@@ -40,7 +40,9 @@ type runningWrite struct {
 	pollCount           int
 	// hasCommitted says that an earlier transaction of the write has ended, so that it cannot start again.
 	hasCommitted bool
-	options      RunOptions
+	// isReported says that the slow write observer has received the write.
+	isReported bool
+	options    RunOptions
 }
 
 // startStatement starts the statement timeout.
@@ -51,7 +53,7 @@ func (r *runningWrite) startStatement() {
 }
 
 func (r *runningWrite) canBecomeJob() bool {
-	return !r.options.IsUnlimited && r.write.command.isAtomic() && !r.write.command.DependsOnPageNumbers
+	return !r.options.IsUnlimited && r.write.command.CanBecomeJob()
 }
 
 func (e *executor) poll() *query.Error {
@@ -59,7 +61,8 @@ func (e *executor) poll() *query.Error {
 	if e.running.write == nil || e.running.pollCount <= e.options.ShortPollCount {
 		return e.checkCanceled()
 	}
-	if e.shouldBecomeJob() {
+	needsJob := e.shouldBecomeJob()
+	if e.reportSlowWrite(needsJob); needsJob {
 		return ErrNeedsJob
 	}
 	if e.countUnsealed() > 0 && !e.running.write.isStep {
