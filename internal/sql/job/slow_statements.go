@@ -37,6 +37,8 @@ type slowStatement struct {
 	// that is about as fast as the writer, so one runs at a time and makes one attempt.
 	needsJob, isRunning atomic.Bool
 	excessCount         atomic.Int32
+	// executionTime is the time.Duration of its latest job, or 0.
+	executionTime atomic.Int64
 	// The times are Unix nanoseconds.
 	expiryTime, suspensionEndTime atomic.Int64
 }
@@ -130,7 +132,7 @@ type longWriteReport struct {
 	// isPredicted says that the command has not been on the writer. isOptional then limits the job to one attempt, which takes
 	// no locks and leaves any failure to the writer.
 	isPredicted, isOptional bool
-	// executionTime is that of the statements in the last attempt.
+	// executionTime is that of the statements in the last attempt, and before the first that of the previous job.
 	executionTime       time.Duration
 	hasConcurrentWrites bool
 }
@@ -141,7 +143,7 @@ func (m *Manager) executeSlowStatement(ctx context.Context, command *writer.Comm
 	if statement == nil || !canStartAsJob(command) {
 		return writer.Result{}, errPrefersWriter
 	}
-	report, startTime := &longWriteReport{isPredicted: true, isOptional: !statement.needsJob.Load()}, time.Now()
+	report, startTime := &longWriteReport{isPredicted: true, isOptional: !statement.needsJob.Load(), executionTime: time.Duration(statement.executionTime.Load())}, time.Now()
 	if report.isOptional {
 		if startTime.UnixNano() < statement.suspensionEndTime.Load() || len(m.runningSlots) == cap(m.runningSlots) || statement.isRunning.Swap(true) {
 			return writer.Result{}, errPrefersWriter
@@ -150,6 +152,7 @@ func (m *Manager) executeSlowStatement(ctx context.Context, command *writer.Comm
 	}
 	result, err := m.runJobOnGoroutine(ctx, new(*command), report)
 	statement.renew()
+	statement.executionTime.Store(int64(report.executionTime))
 	statement.needsJob.Store(report.executionTime > m.writer.GetLongWriteThreshold())
 	switch {
 	case err == nil && (!report.hasConcurrentWrites || report.executionTime < m.writer.GetSlowWriteThreshold()/2):

@@ -3,6 +3,7 @@ package job
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -20,6 +21,9 @@ const (
 	minReservedPageCount = 64
 	maxReservedPageCount = 16 * fileformat.MaxTrunkPages
 )
+
+// maxSmallCacheTime is the expected execution time up to which SQLite gets a small cache.
+const maxSmallCacheTime = 250 * time.Millisecond
 
 // bufferedPageCount is the number of changed pages that stay in memory while that is not scarce.
 const bufferedPageCount = 32768
@@ -141,7 +145,7 @@ func (w *workspace) openSession(config session.Config, hasJournal bool) (*sessio
 	connection.ObserveExplicitRowids(w.rowids.RecordExplicitRowids)
 	// The cache size bounds the memory of a sort. A short job would spend a third of its time on the page faults of a large one.
 	cachePragma := "PRAGMA cache_size=-16384"
-	if report := w.job.report; report != nil && report.isOptional {
+	if report := w.job.report; report != nil && report.isPredicted && report.executionTime < maxSmallCacheTime {
 		cachePragma = "PRAGMA cache_size=-1024"
 	}
 	err = connection.ExecuteTrusted(cachePragma)
