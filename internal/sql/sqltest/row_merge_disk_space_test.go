@@ -23,6 +23,7 @@ func newNodeWithBudget(t *testing.T, setup ...string) (*jobNode, *diskspace.Grow
 func TestLongDeleteThatCannotCopyItsPagesRunsOnTheWriter(t *testing.T) {
 	const deleteSQL = "DELETE FROM event WHERE id % 2 = 0"
 	node, budget := newNodeWithBudget(t, mergeSchema)
+	node.Jobs.MaxDirectPageCount = 1
 	_, finish := node.pauseAtPhase("executing", newRequest(true, deleteSQL))
 	node.mustExecute(newEventSQL)
 	node.runAtPhase("catching up", func(api.Job) { budget.Reset("n1", 0, testReserveBytes, 0) })
