@@ -156,19 +156,39 @@ func TestLargeBinaryCopyReturnsWhatWasCopiedOut(t *testing.T) {
 	}
 }
 
-func TestKnownBugLargeCopyInATransactionDoesNotLockItsParents(t *testing.T) {
+const copyParentSchema = `CREATE TABLE p (kind text PRIMARY KEY); INSERT INTO p VALUES ('fuel'), ('toll'), ('unused');
+	CREATE TABLE t (id int PRIMARY KEY, kind text REFERENCES p, amount numeric, note text); SET lock_timeout = '20ms'`
+
+func requireLockTimeout(t *testing.T, err error) {
+	t.Helper()
+	if failure, found := errors.AsType[*pgconn.PgError](err); !found || failure.Code != "55P03" {
+		t.Fatalf("error = %v, expected 55P03", err)
+	}
+}
+
+func TestLargeCopyInATransactionLocksItsParents(t *testing.T) {
 	url := startPostgresDatabase(t, newTestNode(t))
-	client, observer := connectClient(t, url), connectClient(t, url)
-	executeSQL(t, client, `CREATE TABLE p (kind text PRIMARY KEY); INSERT INTO p VALUES ('fuel'), ('toll');
-		CREATE TABLE t (id int PRIMARY KEY, kind text REFERENCES p, amount numeric, note text)`)
+	client, other := connectClient(t, url), connectClient(t, url)
+	executeSQL(t, other, copyParentSchema)
 	executeSQL(t, client, "BEGIN")
 	_, err := copyRows(t, client, formatUploadRows(nil))
 	require.NoError(t, err)
-	executeSQL(t, observer, "SET lock_timeout = '100ms'")
-	_, deleteErr := observer.Exec(t.Context(), "DELETE FROM p WHERE kind = 'toll'")
-	_, commitErr := client.Exec(t.Context(), "COMMIT")
-	if count := queryText(t, observer, "SELECT count(*)::text FROM t WHERE kind NOT IN (SELECT kind FROM p)"); count != "0" {
-		t.Fatalf("%s rows have no parent, expected 0 (DELETE: %v, COMMIT: %v)", count, deleteErr, commitErr)
+	_, err = other.Exec(t.Context(), "DELETE FROM p WHERE kind = 'toll'")
+	requireLockTimeout(t, err)
+	executeSQL(t, other, "DELETE FROM p WHERE kind = 'unused'; INSERT INTO p VALUES ('new')")
+	executeSQL(t, client, "COMMIT")
+}
+
+func TestLargeCopyWaitsForTheDeletionOfAParent(t *testing.T) {
+	url := startPostgresDatabase(t, newTestNode(t))
+	client, other := connectClient(t, url), connectClient(t, url)
+	executeSQL(t, client, copyParentSchema)
+	executeSQL(t, other, "BEGIN")
+	executeSQL(t, other, "DELETE FROM p WHERE kind = 'toll'")
+	_, copyError := copyRows(t, client, formatUploadRows(nil))
+	executeSQL(t, other, "COMMIT")
+	if count := queryText(t, other, "SELECT count(*)::text FROM t WHERE kind NOT IN (SELECT kind FROM p)"); count != "0" {
+		t.Fatalf("%s rows have no parent, expected 0", count)
 	}
-	require.KnownBug(t, "bulk-1", commitErr)
+	requireLockTimeout(t, copyError)
 }

@@ -55,9 +55,10 @@ func (k *UniqueKey) IsComputed() bool { return k.computation != nil }
 
 // foreignKey names for each value of parentKey the column that refers to it.
 type foreignKey struct {
-	parent    *Layout
-	parentKey *UniqueKey
-	columns   []int
+	parentTable *Table
+	parent      *Layout
+	parentKey   *UniqueKey
+	columns     []int
 }
 
 // GetLayout returns the layout of table, which it reads on first use. It may be called by a Consumer.
@@ -231,7 +232,7 @@ func (l *Layout) addForeignKey(parent *Table, names, parentNames []string) {
 		if key.IsComputed() || len(key.Columns) != len(names) || parentNames[0] == "" && key != parent.primaryKey {
 			continue
 		}
-		added := foreignKey{parent: parent.layout, parentKey: key}
+		added := foreignKey{parentTable: parent, parent: parent.layout, parentKey: key}
 		for position, column := range key.Columns {
 			if parentNames[0] != "" {
 				position = slices.IndexFunc(parentNames, func(name string) bool { return sqlite.IsSameName(name, parent.layout.Columns[column].Name) })

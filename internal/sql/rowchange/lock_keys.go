@@ -195,11 +195,8 @@ func (r *Recorder) visitParentValues(change *Change, side Side, visit func(rowlo
 		if !change.changesColumns(layout, key.columns) {
 			continue
 		}
-		hash, hasValue := key.parentKey.hashValues(func(position int) query.Value {
-			return key.parent.Columns[key.parentKey.Columns[position]].affinity.convertValue(change.getColumn(layout, side, key.columns[position]))
-		})
-		if hasValue {
-			visit(rowlock.Key(hash))
+		if lockKey, hasValue := key.getLockKey(func(position int) query.Value { return change.getColumn(layout, side, key.columns[position]) }); hasValue {
+			visit(lockKey)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package rowlock
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -20,23 +21,29 @@ type Request struct {
 
 // ChangeSet holds the keys that a write has changed or depends on, in bounded memory.
 type ChangeSet struct {
-	// Keys lists the first MaxOwnerLockCount updated or deleted rows, and those further ones that Table.AdmitChanges has found locked.
+	// MaxExactCount applies if it exceeds MaxOwnerLockCount.
+	MaxExactCount int
+	// Keys lists the first MaxExactCount updated or deleted rows, and those further ones that Table.AdmitChanges has found locked.
 	Keys []Key
-	// Others lists the written tables, and about the first MaxOwnerLockCount values of unique keys.
+	// Others lists the written tables, and about the first MaxExactCount values of unique keys.
 	Others []Request
 	// ChangesDefinition says that the write changes the definition of a table in Others.
 	ChangesDefinition bool
+	// IsLockedByOwner says that the owner of the write holds the locks of all keys, so that any match of filter is false.
+	IsLockedByOwner bool
 	// LacksSharedKeys says that Others omits a request in ModeShared.
 	LacksSharedKeys bool
 	// Blocker is the element of Others for which Table.AdmitChanges has refused the write, or nil.
 	Blocker *Request
 	// filter is a Bloom filter of all further keys, or nil. A false match causes only a wait.
 	filter *bitset.BitSet
+	// filteredTables has the bits in TableMask of those keys, so that few rows of other tables match.
+	filteredTables *bitset.BitSet
 }
 
 // AddKey adds a row, which may be repeated.
 func (c *ChangeSet) AddKey(key Key) {
-	if len(c.Keys) < MaxOwnerLockCount {
+	if len(c.Keys) < max(c.MaxExactCount, MaxOwnerLockCount) {
 		c.Keys = append(c.Keys, key)
 		return
 	}
@@ -45,7 +52,7 @@ func (c *ChangeSet) AddKey(key Key) {
 
 // AddOther adds an element of Others, which may be repeated.
 func (c *ChangeSet) AddOther(request Request) {
-	if len(c.Others) < MaxOwnerLockCount || request.Mode == ModeCommutative {
+	if len(c.Others) < max(c.MaxExactCount, MaxOwnerLockCount) || request.Mode == ModeCommutative {
 		c.Others = append(c.Others, request)
 	} else {
 		c.addOtherToFilter(request)
@@ -86,7 +93,9 @@ func (c *ChangeSet) IsEmpty() bool { return len(c.Keys) == 0 && len(c.Others) ==
 func (c *ChangeSet) addToFilter(key Key) {
 	if c.filter == nil {
 		c.filter = bitset.New(filterBitCount)
+		c.filteredTables = new(bitset.BitSet)
 	}
+	c.filteredTables.Set(key.getTableBits())
 	c.filter.Set(uint(key % filterBitCount)).Set(uint(key / filterBitCount % filterBitCount))
 }
 
@@ -98,5 +107,7 @@ func (c *ChangeSet) RemoveLastKey(key Key) {
 }
 
 func (c *ChangeSet) matchesFilter(key Key) bool {
-	return c.filter.Test(uint(key%filterBitCount)) && c.filter.Test(uint(key/filterBitCount%filterBitCount))
+	return c.filteredTables.Test(key.getTableBits()) && c.filter.Test(uint(key%filterBitCount)) && c.filter.Test(uint(key/filterBitCount%filterBitCount))
 }
+
+func (k Key) getTableBits() uint { return uint(k >> bits.TrailingZeros64(uint64(TableMask))) }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowchange"
+	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/staged"
 	"quorate/internal/sql/syntax"
@@ -225,4 +226,37 @@ func (c *postgresConnection) OfferSubstitute(sql string) (isDone bool, _ error) 
 		return s.Substitute(s, sql)
 	}
 	return false, nil
+}
+
+var _ staged.ParentLocker = (*postgresConnection)(nil)
+
+// LockParents implements staged.ParentLocker. If the values are too many, it locks their tables against all writes.
+func (c *postgresConnection) LockParents(tableName string) error {
+	s := c.session
+	if !s.RecordsValueKeys {
+		return nil
+	}
+	references, err := s.Changes.ListReferences(s.Changes.GetTable(tableName))
+	for index := 0; index < len(references) && err == nil; index++ {
+		reference, keys := &references[index], map[rowlock.Key]bool{}
+		if s.isPrivateTable(reference.Parent.Name) {
+			continue
+		}
+		maxKeyCount := max(s.ChangedRows.MaxExactCount, rowlock.MaxOwnerLockCount) / 2 / len(references)
+		err = s.ForEachRow(reference.SelectSQL, func(row []query.Value) error {
+			if key, hasValue := reference.GetLockKey(row); hasValue && len(keys) <= maxKeyCount {
+				keys[key] = true
+			}
+			return nil
+		})
+		if len(keys) > maxKeyCount {
+			keys = map[rowlock.Key]bool{reference.Parent.GetLockKey(): true}
+		}
+		for key := range keys { // A statement that changes the schema keeps only its tableLocks.
+			request := rowlock.Request{Key: key, Mode: rowlock.ModeShared}
+			s.ChangedRows.AddOther(request)
+			s.locks.tableLocks = append(s.locks.tableLocks, request)
+		}
+	}
+	return err
 }

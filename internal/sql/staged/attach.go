@@ -32,6 +32,12 @@ type Connection interface {
 	OfferSubstitute(sql string) (isDone bool, _ error)
 }
 
+// ParentLocker is the part of a Connection that Load.Attach needs besides.
+type ParentLocker interface {
+	// LockParents takes the locks that inserting the rows of a table would have taken for their foreign keys.
+	LockParents(tableName string) error
+}
+
 func hasRow(connection Connection, sql string, parameters ...query.Value) (found bool, _ error) {
 	err := connection.ForEachRow(sql+" LIMIT 1", parameters, func([]query.Value) error {
 		found = true
@@ -165,7 +171,9 @@ func (l *Load) Attach() (isAttached bool, _ error) {
 	if isViolated || query.GetClass(err) == query.ClassSQL { // The parent key may be missing from the schema.
 		return false, l.connection.EditSchema(exchange)
 	}
-	l.readCount = l.RowCount
+	if l.readCount = l.RowCount; err == nil {
+		err = l.connection.(ParentLocker).LockParents(l.Target.Table.Name)
+	}
 	return err == nil, err
 }
 
