@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/writer"
 )
 
 // PlanResumedBatch plans the first batch of sql, and then the batch with which the next leader would resume.
@@ -19,4 +20,14 @@ func (m *Manager) PlanResumedBatch(ctx context.Context, sql string) (isLast bool
 	run.record, run.isTracking, run.finder.isDisabled = plan.next, true, true
 	plan, err = run.planBatch()
 	return plan.isLast, err
+}
+
+// AddSlowStatement is what the writer reports for a command that has delayed other writes.
+func (m *Manager) AddSlowStatement(command *writer.Command, needsJob bool) {
+	m.slowStatements.add(command, needsJob)
+}
+
+// IsSlowStatement reports whether command is listed.
+func (m *Manager) IsSlowStatement(command *writer.Command) bool {
+	return m.slowStatements.find(command) != nil
 }
