@@ -36,6 +36,10 @@ type Call struct {
 	Poll func() error
 	// MeasureTree returns the bytes of the b-tree with a root page of SQLite's schema.
 	MeasureTree func(rootPage int64) (int64, error)
+	// RunQuery runs a query that reads no table inside the running statement. It is nil outside of a connection.
+	RunQuery func(environment *Environment, sql string, parameters []Value, visit func(row []Value) error) error
+	// EmbeddedRoutines belongs to the implementation of CallEmbeddedRoutine.
+	EmbeddedRoutines any
 	// Reservation is that of a scalar function. The caller of DispatchScalar releases it once it has copied the result.
 	Reservation
 	// owner is the reservation of the running call, aggregate or cursor, or nil.

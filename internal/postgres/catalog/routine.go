@@ -3,6 +3,9 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
+
+	"quorate/internal/postgres/types"
 )
 
 // The languages of routines.
@@ -27,9 +30,23 @@ type Routine struct {
 	IsStrict    bool `json:"is_strict,omitempty"`
 	// SearchPath is nil unless the definition has SET search_path.
 	SearchPath []string `json:"search_path"`
-	// The remaining fields have no effect. Parallelism is pg_proc.proparallel.
-	IsSecurityDefiner bool   `json:"is_security_definer,omitempty"`
-	Parallelism       string `json:"parallelism"`
+	// Settings holds the other clauses SET, as name=value.
+	Settings          []string `json:"settings,omitempty"`
+	IsSecurityDefiner bool     `json:"is_security_definer,omitempty"`
+	// Parallelism is pg_proc.proparallel, and has no effect.
+	Parallelism string `json:"parallelism"`
+	// Aggregate is set for an aggregate, which has no Body.
+	Aggregate *Aggregate `json:"aggregate,omitempty"`
+}
+
+// Aggregate is the definition of CREATE AGGREGATE.
+type Aggregate struct {
+	StateType OID `json:"state_type"`
+	// InitialState is in the text format of StateType, or nil for NULL.
+	InitialState *string `json:"initial_state,omitempty"`
+	// Transition and Final are routines or built-in functions. Final may be 0.
+	Transition OID `json:"transition"`
+	Final      OID `json:"final,omitempty"`
 }
 
 // ParameterMode is an element of pg_proc.proargmodes.
@@ -70,12 +87,31 @@ func (r *Routine) ListOutputs() []RoutineParameter {
 	return slices.DeleteFunc(slices.Clone(r.Parameters), func(p RoutineParameter) bool { return !p.IsOutput() })
 }
 
+// ListSettings returns pg_proc.proconfig.
+func (r *Routine) ListSettings() []string {
+	if r.SearchPath == nil {
+		return r.Settings
+	}
+	quotedNames := make([]string, len(r.SearchPath))
+	for index, name := range r.SearchPath {
+		quotedNames[index] = types.QuoteIdentifier(name)
+	}
+	return append([]string{"search_path=" + strings.Join(quotedNames, ", ")}, r.Settings...)
+}
+
 // ListReferences implements Object.
 func (r *Routine) ListReferences() []Reference {
 	references := []Reference{{OID: r.Schema}}
 	for _, parameter := range append(slices.Clip(r.Parameters), RoutineParameter{Type: r.Result}) {
 		if references = parameter.Default.appendReferences(references); IsDroppable(parameter.Type) {
 			references = append(references, Reference{OID: parameter.Type})
+		}
+	}
+	if aggregate := r.Aggregate; aggregate != nil {
+		for _, oid := range [...]OID{aggregate.StateType, aggregate.Transition, aggregate.Final} {
+			if IsDroppable(oid) {
+				references = append(references, Reference{OID: oid})
+			}
 		}
 	}
 	return references
@@ -127,10 +163,15 @@ type TriggerEvent uint8
 
 // The events.
 const (
-	EventInsert TriggerEvent = 1 << 2
-	EventDelete TriggerEvent = 1 << 3
-	EventUpdate TriggerEvent = 1 << 4
+	EventInsert   TriggerEvent = 1 << 2
+	EventDelete   TriggerEvent = 1 << 3
+	EventUpdate   TriggerEvent = 1 << 4
+	EventTruncate TriggerEvent = 1 << 5
 )
+
+// TextSearchTriggerOID is that of tsvector_update_trigger, the only built-in function that a trigger can have. Its
+// arguments are the column to set, the configuration, and the columns to read.
+const TextSearchTriggerOID OID = 3752
 
 // Trigger calls a routine when a statement writes a table. Its Header has no Schema.
 type Trigger struct {
@@ -147,11 +188,17 @@ type Trigger struct {
 	Condition  *Expression `json:"condition,omitempty"`
 	Arguments  []string    `json:"arguments,omitempty"`
 	IsDisabled bool        `json:"is_disabled,omitempty"`
+	// FormerTable and CurrentTable are the names after REFERENCING OLD TABLE and NEW TABLE, or empty.
+	FormerTable  string `json:"former_table,omitempty"`
+	CurrentTable string `json:"current_table,omitempty"`
 }
 
 // ListReferences implements Object.
 func (t *Trigger) ListReferences() []Reference {
-	references := t.Condition.appendReferences([]Reference{{OID: t.Table}, {OID: t.Routine}})
+	references := t.Condition.appendReferences([]Reference{{OID: t.Table}})
+	if IsDroppable(t.Routine) {
+		references = append(references, Reference{OID: t.Routine})
+	}
 	for _, number := range t.Columns {
 		references = append(references, Reference{OID: t.Table, Column: number})
 	}
@@ -173,6 +220,11 @@ func (d *Database) ListTriggers(table OID) (triggers []*Trigger) {
 // UPDATE sets.
 func (d *Database) ListFiredTriggers(table OID, event TriggerEvent, assigned []int) []*Trigger {
 	return slices.DeleteFunc(d.ListTriggers(table), func(trigger *Trigger) bool {
+		if event == EventUpdate && trigger.Routine == TextSearchTriggerOID && !slices.ContainsFunc(assigned, func(number int) bool {
+			return slices.Contains(trigger.Arguments[2:], d.FindRelationByOID(table).GetColumn(number).Name)
+		}) {
+			return true
+		}
 		return trigger.IsDisabled || trigger.Events&event == 0 || event == EventUpdate && trigger.Columns != nil && !overlaps(trigger.Columns, assigned)
 	})
 }
