@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"strconv"
+	"unicode/utf8"
 
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -17,6 +18,8 @@ type Field struct {
 	// Data is the text or binary format of the value.
 	Data                        []byte
 	IsNull, IsDefault, IsQuoted bool
+	// IsValidText says that Data is known to be UTF-8 without a NUL byte.
+	IsValidText bool
 }
 
 // Reader parses one chunk of whole rows.
@@ -26,6 +29,8 @@ type Reader struct {
 
 	options *Options
 	rest    []byte
+	// isValidText is Field.IsValidText for the fields without escapes.
+	isValidText bool
 	// lineBreak is that of the first line. The others must have the same.
 	lineBreak []byte
 	fields    []Field
@@ -49,7 +54,8 @@ func (o *Options) NewReader(chunk []byte, isFirst bool) (*Reader, error) {
 		}
 		chunk = chunk[measureBinaryHeader(chunk):]
 	}
-	return &Reader{options: o, rest: chunk}, nil
+	isValidText := o.Format != Binary && o.Delimiter < utf8.RuneSelf && utf8.Valid(chunk) && bytes.IndexByte(chunk, 0) < 0
+	return &Reader{options: o, rest: chunk, isValidText: isValidText}, nil
 }
 
 // ReadRow returns the fields of the next row, which are valid until the next call. found is false at the end.
@@ -73,7 +79,15 @@ func (r *Reader) ReadRow() (fields []Field, found bool, err error) {
 		r.rest = nil
 		return nil, false, nil
 	}
-	for r.Line = line; err == nil; line = line[1:] {
+	special := r.options.Quote
+	if r.Line = line; r.options.Format == Text {
+		special = '\\'
+	}
+	if bytes.IndexByte(line, special) < 0 {
+		r.splitPlainLine(line)
+		return r.fields, true, nil
+	}
+	for ; err == nil; line = line[1:] {
 		var field Field
 		if r.options.Format == Text {
 			field, line, err = r.cutTextField(line)
@@ -85,6 +99,18 @@ func (r *Reader) ReadRow() (fields []Field, found bool, err error) {
 		}
 	}
 	return r.fields, true, err
+}
+
+// splitPlainLine is the fast path of ReadRow for a line without quotes or escapes.
+func (r *Reader) splitPlainLine(line []byte) {
+	for len(r.fields) < maxFieldCount {
+		length := bytes.IndexByte(line, r.options.Delimiter)
+		if length < 0 {
+			r.fields = append(r.fields, r.newUnquotedField(line))
+			return
+		}
+		r.fields, line = append(r.fields, r.newUnquotedField(line[:length])), line[length+1:]
+	}
 }
 
 func (r *Reader) newLineBreakError(lineBreak []byte) error {
@@ -100,7 +126,7 @@ func (r *Reader) newLineBreakError(lineBreak []byte) error {
 
 func (r *Reader) newUnquotedField(raw []byte) Field {
 	o := r.options
-	return Field{Data: raw, IsNull: string(raw) == o.Null, IsDefault: o.HasDefault && string(raw) == o.Default}
+	return Field{Data: raw, IsNull: string(raw) == o.Null, IsDefault: o.HasDefault && string(raw) == o.Default, IsValidText: r.isValidText}
 }
 
 // cutPlainField returns the text before the first delimiter, and whether it lacks special.
@@ -138,7 +164,7 @@ func (r *Reader) cutTextField(line []byte) (field Field, rest []byte, err error)
 		r.unescaped = append(r.unescaped, character)
 	}
 	field = r.newUnquotedField(line[:offset])
-	field.Data = r.unescaped[start:len(r.unescaped):len(r.unescaped)]
+	field.Data, field.IsValidText = r.unescaped[start:len(r.unescaped):len(r.unescaped)], false
 	return field, line[offset:], nil
 }
 

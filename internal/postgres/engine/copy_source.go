@@ -186,6 +186,8 @@ func (s *copySource) convertField(column *copyColumn, field *copyformat.Field) (
 	switch {
 	case field.IsNull && !column.forcesNotNull, field.IsQuoted && column.forcesNull && string(field.Data) == s.options.Null:
 		return query.Value{}, nil
+	case field.IsValidText:
+		return dataType.ParseValidText(context, field.Data, modifier)
 	case s.options.Format == copyformat.Binary:
 		value, err = dataType.ParseBinary(context, field.Data)
 	default:
