@@ -12,6 +12,9 @@ import (
 // maxLockCount is the number of locks from which a transaction locks the tables that it writes, instead of their rows.
 const maxLockCount = rowlock.MaxOwnerLockCount / 2
 
+// getMaxLockCount returns the number of locks from which a transaction locks the tables that it writes, instead of their rows.
+func (t *Transaction) getMaxLockCount() int { return maxLockCount }
+
 // describeAttemptLocked follows a successful run, and sets the locks that it needs and the way to repeat it.
 // changesViolations says that it has added or resolved a violation of a deferred foreign key.
 func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool) {
@@ -31,7 +34,7 @@ func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool
 	switch {
 	case s.StatementTraits()&session.TraitChangesSchema != 0: // The locks of its rows would include those of the catalog.
 		observed.Locks = slices.Clone(s.GetTableLocks())
-	case !s.HasAllLocks() || r.lockCount+len(rows.Keys)+len(rows.Others) > maxLockCount:
+	case !s.HasAllLocks() || r.lockCount+len(rows.Keys)+len(rows.Others) > t.getMaxLockCount():
 		isRepeated = !t.escalateLocks(observed) || isRepeated
 	case !rows.IsEmpty():
 		t.selectRowLocks(run, isRepeated || s.WritesPrivateTable())
