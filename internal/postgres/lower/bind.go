@@ -144,6 +144,15 @@ func compileBinding(p *planner, expression ir.Expr) binding {
 }
 
 func bindCast(cast *ir.Cast, operand binding) binding {
+	if cast.Method == ir.CastFunction && integerChecks[cast.Operand.GetType().Type] != nil && integerChecks[cast.Type] != nil {
+		target, convert := cast.Type, bindCall(cast.Function, []binding{operand}, listTypes([]ir.Expr{cast.Operand}))
+		return func(inputs *Inputs) (query.Value, error) { // It avoids the allocations of a call.
+			if value, err := operand(inputs); err != nil || target.FitsInteger(value.Integer()) {
+				return value, err
+			}
+			return convert(inputs)
+		}
+	}
 	if cast.Method == ir.CastFunction {
 		return bindCall(cast.Function, []binding{operand}, listTypes([]ir.Expr{cast.Operand}))
 	}
