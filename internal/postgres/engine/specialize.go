@@ -7,6 +7,7 @@ import (
 	"quorate/internal/postgres/ir"
 	"quorate/internal/postgres/lower"
 	"quorate/internal/postgres/scan"
+	"quorate/internal/query"
 )
 
 // SpecializePlan returns the variant of plan for the values of inputs.
@@ -40,4 +41,13 @@ func (s specializer) Analyze() *ir.Statement {
 	}
 	statement, _ := analyze.AnalyzeStatement(context, node)
 	return statement
+}
+
+// RunProbe runs sql as a step, so that its prepared statement is cached.
+func (s specializer) RunProbe(sql string, parameters []query.Value) (isTrue bool, err error) {
+	_, err = s.connection.RunStep(sql, parameters, &rowVisitor{visit: func(row []query.Value) error {
+		isTrue = row[0].Integer() != 0
+		return nil
+	}})
+	return isTrue, err
 }

@@ -295,11 +295,11 @@ func renderCase(r *renderer, node *ir.Case) string {
 func renderRowComparison(r *renderer, node *ir.RowComparison) string {
 	var left, right []string
 	for _, pair := range node.Pairs {
-		if pair.Function.Native == "" {
+		if pair = unifyTimeTypes(pair); pair.Function.Native == "" {
 			refuseFeature("ordering rows by a field of type %s and one of type %s", pair.Operator.Left, pair.Operator.Right)
 		}
 		leftSQL, rightSQL := renderOperands(r, pair)
 		left, right = append(left, leftSQL), append(right, rightSQL)
 	}
-	return "((" + joinList(left) + ") " + node.Pairs[0].Function.Native + " (" + joinList(right) + "))"
+	return "((" + joinList(left) + ") " + node.Pairs[0].Operator.Name + " (" + joinList(right) + "))"
 }

@@ -22,7 +22,7 @@ func renderFilter(r *renderer, terms []ir.Expr) string {
 	}
 	texts := make([]string, len(terms))
 	for index, term := range terms {
-		if texts[index] = renderFilterTerm(r, term); slices.Contains(r.unindexedTerms, term) {
+		if texts[index] = renderFilterTerm(r, term); slices.Contains(r.hints.Unindexed, term) {
 			texts[index] = "(+" + texts[index] + ")"
 		}
 	}

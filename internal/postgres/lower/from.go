@@ -71,6 +71,9 @@ func renderFromItem(r *renderer, from *fromClause, item ir.FromItem, terms []ir.
 	case ir.JoinInner:
 		leftTerms = slices.Concat(terms, own)
 		rightTerms, keyword = leftTerms, " JOIN "
+		if source, isSource := join.Right.(*ir.Source); isSource && slices.Contains(r.hints.Ordered, source) {
+			keyword = " CROSS JOIN "
+		}
 	}
 	left := renderFromItem(r, from, join.Left, leftTerms)
 	_, isNested := join.Right.(*ir.Join)
@@ -197,7 +200,7 @@ func placeTable(r *renderer, source *ir.Source, locksRows bool) string {
 		place.isStored = false
 		return "(" + renderFormerRows(r, source) + ") AS " + alias
 	}
-	return source.Relation.GetSource() + " AS " + alias
+	return source.Relation.GetSource() + " AS " + alias + r.formatIndexHint(source)
 }
 
 func placeDerivedTable(r *renderer, source *ir.Source, keepsOrder bool) string {

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/joinplan"
 	"quorate/internal/postgres/optimize"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -14,17 +15,17 @@ import (
 
 // LowerStatement compiles statement, which it also changes.
 func LowerStatement(statement *ir.Statement) (*Plan, error) {
-	return lowerVariant(statement, nil, false)
+	return lowerVariant(statement, nil, decisions{})
 }
 
-// lowerVariant takes the values of the guards, or nil for a plan that suits any. prefersOrder is the result of
-// the probe.
-func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrder bool) (*Plan, error) {
+// lowerVariant takes the values of the guards, or nil for a plan that suits any.
+func lowerVariant(statement *ir.Statement, guardValues []query.Value, decided decisions) (*Plan, error) {
 	return catchFailure(func() *Plan {
 		plan := &Plan{Verb: "SELECT", ReturnsRows: true, Columns: statement.GetColumns(), ParameterTypes: statement.ParameterTypes}
 		optimize.Rewrite(statement, plan.newOracle(guardValues))
+		optimize.CorrelateGroupedJoins(statement)
 		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}
-		if planOrderedScan(p, prefersOrder); statement.Write != nil {
+		if planChoices(p, decided); statement.Write != nil {
 			write := statement.Write
 			plan.Verb, plan.ReturnsRows = string(write.Verb), write.Returning != nil
 			addSharedTables(p, write.With)
@@ -45,7 +46,7 @@ func lowerVariant(statement *ir.Statement, guardValues []query.Value, prefersOrd
 				r.addStep(renderQuery(r, statement.Query, queryOptions{isOutermost: true}), OutputResult, false)
 			}
 		}
-		if lowerUnreadWrites(p); plan.probe != nil || plan.guards != nil {
+		if lowerUnreadWrites(p); plan.choices != nil || plan.guards != nil {
 			plan.variants = &variantCache{plans: map[variantKey]*Plan{}}
 		}
 		for index, literal := range statement.Literals {
@@ -107,8 +108,7 @@ type planner struct {
 	// calledWriters holds the volatile routines that the steps so far call between statements of SQLite.
 	calledWriters []*catalog.Routine
 	hoistedCalls  map[*ir.Call]buffer
-	// unindexedTerms holds conditions for which SQLite must not search an index.
-	unindexedTerms []ir.Expr
+	hints         joinplan.Hints
 	// changes lists what the steps so far have done to each table.
 	changes map[catalog.OID][]tableChange
 	// columnUse is nil until getColumnUse needs it.
@@ -169,7 +169,9 @@ type renderer struct {
 	// substitutes holds the SQL of the expressions that an inner SELECT has computed, and undoLog their former entries.
 	substitutes map[ir.Expr]string
 	undoLog     []substitution
-	tableNames  map[*ir.CommonTable]string
+	// notNullColumns holds substitutes that are never null.
+	notNullColumns []string
+	tableNames     map[*ir.CommonTable]string
 	// workingTables holds the packed rows of the previous iteration, while renderIterations renders a recursive term.
 	workingTables map[*ir.CommonTable]string
 	// definitions holds the shared tables that the step reads, each after those that it reads itself.

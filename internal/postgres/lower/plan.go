@@ -26,9 +26,9 @@ type Plan struct {
 	// DefersForeignKeys says that several steps change tables, and that their foreign keys must hold only after the last.
 	DefersForeignKeys bool
 
-	// guards and probe select a variant. variants is nil without both.
+	// guards and choices select a variant. variants is nil without both.
 	guards   []binding
-	probe    *Step
+	choices  []choice
 	variants *variantCache
 }
 

@@ -41,6 +41,15 @@ func isCompound(r *renderer, item ir.FromItem) bool {
 	return q != nil && (q.SetOperation != nil || q.Select != nil && (len(q.Select.From) > 1 || len(q.Select.From) == 1 && isCompound(r, q.Select.From[0])))
 }
 
+// isUnion reports whether SQLite reads source as a UNION ALL.
+func (r *renderer) isUnion(source *ir.Source) bool {
+	if source.IsTable() {
+		return r.changes[source.Relation.OID] != nil
+	}
+	q := optimize.GetInlinedQuery(source)
+	return q != nil && q.SetOperation != nil && q.SetOperation.Operator == ir.Union && q.SetOperation.IsAll
+}
+
 // hasIndexedJoinKey reports whether an index finds the rows of one of sources that match a row of other sources.
 func hasIndexedJoinKey(sources []*ir.Source, terms []ir.Expr) bool {
 	return slices.ContainsFunc(sources, func(source *ir.Source) bool {
@@ -92,6 +101,11 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 		return nil
 	}
 	sources := []*ir.Source{source}
+	if slices.Contains(r.hints.Temporary, source) {
+		return newSearch(sources, terms)
+	} else if slices.Contains(r.hints.Ordered, source) {
+		return nil
+	}
 	comparisons := optimize.ListComparisons(sources, terms)
 	joins := slices.DeleteFunc(slices.Clone(comparisons), func(c optimize.Comparison) bool { return c.ValueSources == nil })
 	isHelpful := isVirtual && len(from.sources) > 1
@@ -124,6 +138,10 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 	if !isHelpful || ir.GetUsage(source.Functions...).FreeSources != nil || source.Query != nil && source.Query.GetUsage().FreeSources != nil {
 		return nil
 	}
+	return newSearch(sources, terms)
+}
+
+func newSearch(sources []*ir.Source, terms []ir.Expr) *search {
 	plan := &search{keys: listComputedKeys(sources, terms)}
 	for _, term := range terms {
 		if usage := ir.GetUsage(term); slices.Equal(usage.FreeSources, sources) && !usage.IsVolatile {

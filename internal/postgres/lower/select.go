@@ -20,6 +20,8 @@ type selectBuilder struct {
 	hasAggregates bool
 	// having holds the terms of HAVING until a SELECT applies them.
 	having []ir.Expr
+	// distinctKeys holds the SQL by which the clauses group the rows for DISTINCT ON.
+	distinctKeys string
 	// aggregates is nil until ownsAggregate needs it.
 	aggregates map[*ir.Aggregate]bool
 }
@@ -32,6 +34,11 @@ func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
 	isVolatile := ir.GetUsage(b.pending...).IsVolatile
 	b.from = renderFrom(r, fromClause{items: s.From, terms: terms, locks: q.Locks, keepsOrder: isVolatile})
 	b.where = renderLockFilter(r, q, terms)
+	if (s.IsGrouped || s.IsDistinct || s.HasWindows) && len(b.sources) > 1 && !isVolatile && slices.ContainsFunc(b.sources, r.isUnion) {
+		// SQLite joins each part of a UNION ALL by its indexes only in a plain SELECT.
+		b.from, _ = nestSources(r, b.sources, " FROM "+b.from+formatClause("WHERE", b.where)+barrier)
+		b.where = ""
+	}
 	if s.IsGrouped {
 		if s.HasSetFunctions {
 			b.applySetFunctions(s.GroupBy)
@@ -108,7 +115,7 @@ func (b *selectBuilder) formatSelect(isDistinct bool, list string, outputs *proj
 	if b.hasAggregates {
 		sql += formatClause("GROUP BY", outputs.renderKeys(b.query.Select.GroupBy)) + formatClause("HAVING", renderFilter(b.renderer, b.having))
 	}
-	return sql + b.orderAndLimit
+	return sql + formatClause("GROUP BY", b.distinctKeys) + b.orderAndLimit
 }
 
 // isInput reports whether expression is computed by the clauses so far, rather than from their results.
@@ -171,7 +178,7 @@ func (b *selectBuilder) nestProjection(inner *projection, extra string) (extraCo
 func (b *selectBuilder) nestQuery(sql string, inner *projection) (extraColumn string) {
 	alias := b.renderer.newAlias()
 	inner.substituteColumns(b.renderer, listColumns(alias, 1, len(inner.expressions)))
-	b.from, b.where, b.orderAndLimit, b.hasAggregates, b.having = "("+sql+") AS "+alias, "", "", false, nil
+	b.from, b.where, b.orderAndLimit, b.hasAggregates, b.having, b.distinctKeys = "("+sql+") AS "+alias, "", "", false, nil, ""
 	return formatColumn(alias, len(inner.expressions)+1)
 }
 
@@ -189,15 +196,16 @@ func (b *selectBuilder) nestOutputs(isDistinct bool) {
 	b.nestQuery(b.formatSelect(true, formatTargets(keys), inner), inner)
 }
 
-// applyDistinctOn keeps the first row of each key, and returns the order of the result.
+// applyDistinctOn keeps the first row of each key, and returns the order of the result. It groups the sorted rows:
+// SQLite's sort is stable, and it takes the columns that are no aggregates from the first row of a group.
 func (b *selectBuilder) applyDistinctOn() (orderBy []ir.SortKey) {
-	keys := b.query.Select.DistinctOn
-	window := &ir.Window{PartitionBy: keys}
+	r, keys := b.renderer, b.query.Select.DistinctOn
+	var rowOrder []ir.SortKey
 	for _, key := range b.query.OrderBy {
 		if slices.Contains(keys, key.Expr) {
 			orderBy = append(orderBy, key)
 		} else {
-			window.OrderBy = append(window.OrderBy, key)
+			rowOrder = append(rowOrder, key)
 		}
 	}
 	for _, key := range keys {
@@ -206,13 +214,30 @@ func (b *selectBuilder) applyDistinctOn() (orderBy []ir.SortKey) {
 		}
 	}
 	// Set-returning functions run first only if a key has one.
-	sortKeys := slices.Concat(orderBy, window.OrderBy)
+	sortKeys := slices.Concat(orderBy, rowOrder)
 	if slices.ContainsFunc(sortKeys, func(key ir.SortKey) bool { return ir.Contains(key.Expr, ir.IsSetFunction) }) {
 		b.applySetFunctions(b.pending)
 	}
 	isInput := func(expression ir.Expr) bool { return b.isInput(expression) || isSortKey(sortKeys, expression) }
-	b.nestClauses(isInput)
-	b.where = b.nestProjection(b.collectInputs(isInput), "row_number() OVER ("+renderWindow(b.renderer, window)+")") + " = 1"
+	inner := collectOperands(r, slices.Concat(keys, b.pending), isInput)
+	var notNullKeys []ir.Expr
+	for _, key := range keys {
+		if !mayBeNull(r, key) && b.query.Select.GroupingSets == nil {
+			notNullKeys = append(notNullKeys, key)
+		}
+	}
+	b.orderAndLimit = " ORDER BY " + inner.renderSortKeys(sortKeys) + barrier
+	b.nestProjection(inner, "")
+	for _, key := range notNullKeys { // Without NULLS LAST, SQLite finds that the groups arrive in the order of the result.
+		r.notNullColumns = append(r.notNullColumns, r.substitutes[key])
+	}
+	groupKeys := make([]string, len(orderBy))
+	for index, key := range orderBy {
+		groupKeys[index] = renderKey(r, key.Expr)
+	}
+	if b.distinctKeys = joinList(groupKeys); b.query.Select.HasSetFunctions {
+		b.nestClauses(isInput)
+	}
 	return orderBy
 }
 

@@ -18,7 +18,7 @@ func splitCondition(condition ir.Expr) (terms []ir.Expr) {
 		logical, _ := term.(*ir.Logical)
 		switch {
 		case logical != nil && logical.Operator == ir.Or:
-			terms = append(append(terms, listCommonJoinTerms(logical.Operands)...), term)
+			terms = slices.Concat(terms, listCommonJoinTerms(logical.Operands), listCommonBounds(logical.Operands), []ir.Expr{term})
 		case call == nil || call.Operator == nil || call.Function.Native != "":
 			terms = append(terms, term)
 		case call.Operator.Name == "~~" && call.Operator.Extension == "":
@@ -41,6 +41,39 @@ func listCommonJoinTerms(alternatives []ir.Expr) []ir.Expr {
 			return !slices.ContainsFunc(ir.SplitConjunction(alternative), func(other ir.Expr) bool { return ir.Equal(term, other) })
 		})
 	})
+}
+
+// listCommonBounds returns the bounds that all of a few alternatives set on an indexed column, as the condition for the
+// next page does: created < $1 OR created = $2 AND id < $3.
+func listCommonBounds(alternatives []ir.Expr) (bounds []ir.Expr) {
+	const maxAlternativeCount = 4
+	first, isCall := ir.SplitConjunction(alternatives[0])[0].(*ir.Call)
+	if !isCall || first.Function.Native == "" || first.Operator == nil || len(alternatives) > maxAlternativeCount {
+		return nil
+	}
+	key := first.Arguments[0]
+	if column := ir.AsColumn(key); column == nil || !isIndexKeyAnywhere(column) {
+		return nil
+	}
+	for index, name := range [...]string{"<", ">"} {
+		extreme, hasRange := &ir.Choice{Typed: first.Arguments[1].GetType(), Kind: [...]ir.ChoiceKind{ir.Greatest, ir.Least}[index]}, false
+		for _, alternative := range alternatives {
+			for _, term := range ir.SplitConjunction(alternative) {
+				call, isCall := term.(*ir.Call)
+				if isCall && slices.Contains([]string{"=", name, name + "="}, call.Function.Native) && isBindable(call.Arguments[1]) &&
+					call.Arguments[1].GetType().Type == extreme.Type && ir.Equal(call.Arguments[0], key) {
+					extreme.Operands, hasRange = append(extreme.Operands, call.Arguments[1]), hasRange || call.Function.Native != "="
+					break
+				}
+			}
+		}
+		if hasRange && len(extreme.Operands) == len(alternatives) {
+			if bound := optimize.NewComparison(name+"=", first.Operator.Left, first.Operator.Right, key, extreme); bound != nil {
+				bounds = append(bounds, bound)
+			}
+		}
+	}
+	return bounds
 }
 
 // newComparison compares two values of a type that SQLite compares natively.
@@ -89,7 +122,7 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 
 // unifyTimeTypes returns a comparison of two different time types as a native one, and any other call as it is.
 func unifyTimeTypes(call *ir.Call) *ir.Call {
-	if call.Operator == nil || call.Function.Native != "" || call.Operator.Name != "=" && call.Operator.Name != "<>" {
+	if call.Operator == nil || call.Function.Native != "" || commutedOperators[call.Operator.Name] == "" && call.Operator.Name != "<>" {
 		return call
 	}
 	left, right := call.Arguments[0], call.Arguments[1]

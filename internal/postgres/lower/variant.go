@@ -14,10 +14,10 @@ const (
 	maxVariantCount = 16
 )
 
-// variantKey has a bit for each guard that is true, and the result of the probe.
+// variantKey has a bit for each guard that is true, and the results of the probes.
 type variantKey struct {
-	guardBits    uint64
-	prefersOrder bool
+	guardBits uint64
+	decided   decisions
 }
 
 // variantCache holds the plans of a statement for the values of its guards, which package optimize defines.
@@ -46,15 +46,15 @@ func (p *Plan) newOracle(guardValues []query.Value) optimize.Oracle {
 type Specializer interface {
 	// Analyze returns a new IR of the statement, or nil.
 	Analyze() *ir.Statement
-	// QueryRow returns the first row of a query of SQLite.
-	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)
+	// RunProbe reports whether the only value of a query of SQLite is true.
+	RunProbe(sql string, parameters []query.Value) (bool, error)
 }
 
 // HasVariants reports whether Specialize may return another plan.
 func (p *Plan) HasVariants() bool { return p.variants != nil }
 
 // Specialize returns the best plan for inputs, which has the same results as p. The choice depends only on inputs and
-// the data. An error of a guard or of the probe selects none, since the statement itself may not evaluate its cause.
+// the data. An error of a guard or of a probe selects none, since the statement itself may not evaluate its cause.
 func (p *Plan) Specialize(inputs *Inputs, host Specializer) *Plan {
 	values, err := appendValues(make([]query.Value, 0, len(p.guards)), p.guards, inputs)
 	if err != nil {
@@ -67,17 +67,17 @@ func (p *Plan) Specialize(inputs *Inputs, host Specializer) *Plan {
 	if p.guards != nil {
 		variant = p.loadVariant(key, values, host)
 	}
-	if variant.probe == nil {
+	if variant == p && p.guards != nil { // The variant for these guards would have other choices.
+		return p
+	}
+	for index := range variant.choices {
+		if key.decided[index], err = variant.choices[index].decide(inputs, host); err != nil {
+			return variant
+		}
+	}
+	if key.decided == (decisions{}) {
 		return variant
 	}
-	arguments, err := variant.probe.Bind(nil, inputs)
-	if err != nil {
-		return variant
-	}
-	if row, err := host.QueryRow(variant.probe.SQL, arguments...); err != nil || row[0].Integer() == 0 {
-		return variant
-	}
-	key.prefersOrder = true
 	return p.loadVariant(key, values, host)
 }
 
@@ -93,7 +93,7 @@ func (p *Plan) loadVariant(key variantKey, guardValues []query.Value, host Speci
 	if statement == nil {
 		return p
 	}
-	variant, err := lowerVariant(statement, guardValues, key.prefersOrder)
+	variant, err := lowerVariant(statement, guardValues, key.decided)
 	if err != nil || slices.ContainsFunc(statement.Literals, func(literal ir.Literal) bool {
 		return literal.IsPinned && !slices.Contains(p.PinnedLiterals, literal.Index)
 	}) {

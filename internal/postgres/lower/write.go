@@ -59,7 +59,7 @@ func renderWrite(r *renderer, write *ir.Write) string {
 		alias, clauses := renderSearch(r, write)
 		return "DELETE FROM " + placeTarget(r, write.Target) + " WHERE rowid IN (SELECT " + alias + ".rowid" + clauses + ")"
 	}
-	table, terms := placeTarget(r, write.Target), splitCondition(write.Where)
+	table, terms := placeTarget(r, write.Target)+r.formatIndexHint(write.Target), splitCondition(write.Where)
 	from := renderFrom(r, fromClause{items: write.From, terms: terms, target: write.Target})
 	if write.Verb == ir.Delete {
 		return "DELETE FROM " + table + renderTargetFilter(r, write, terms)
@@ -82,7 +82,7 @@ func renderReturning(r *renderer, write *ir.Write, values []string, outputs []ir
 func renderSearch(r *renderer, write *ir.Write) (alias, clauses string) {
 	alias, terms := r.newAlias(), splitCondition(write.Where)
 	placeStoredTable(r, write.Target, alias)
-	from := write.Target.Relation.GetSource() + " AS " + alias
+	from := write.Target.Relation.GetSource() + " AS " + alias + r.formatIndexHint(write.Target)
 	if write.From != nil {
 		from += ", " + renderFrom(r, fromClause{items: write.From, terms: terms, target: write.Target})
 	}

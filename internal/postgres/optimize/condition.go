@@ -67,6 +67,9 @@ func (s simplifier) simplifyTerms(slot *ir.Expr) {
 
 var trueTerm, falseTerm = ir.NewBoolean(true), ir.NewBoolean(false)
 
+// IsTrue reports whether Rewrite has simplified term to true.
+func IsTrue(term ir.Expr) bool { return term == trueTerm }
+
 func combineTerms(operator ir.LogicalOperator, terms []ir.Expr) ir.Expr {
 	var neutral, decisive ir.Expr = trueTerm, falseTerm
 	if operator == ir.Or {
@@ -153,7 +156,7 @@ func (s simplifier) simplifyNegation(term, operand ir.Expr) ir.Expr {
 		}
 	case *ir.Call:
 		if node.Operator != nil && node.Function.Native != "" && node.Function.Native != "=" {
-			if negation := newComparison(negatedOperators[node.Function.Native], node.Operator.Left, node.Operator.Right, node.Arguments...); negation != nil {
+			if negation := NewComparison(negatedOperators[node.Function.Native], node.Operator.Left, node.Operator.Right, node.Arguments...); negation != nil {
 				return negation
 			}
 		}
@@ -163,8 +166,8 @@ func (s simplifier) simplifyNegation(term, operand ir.Expr) ir.Expr {
 
 var negatedOperators = map[string]string{"<>": "=", "<": ">=", "<=": ">", ">": "<=", ">=": "<"}
 
-// newComparison returns nil unless an operator with the given name and types compares natively.
-func newComparison(name string, left, right *types.Type, arguments ...ir.Expr) *ir.Call {
+// NewComparison returns nil unless an operator with the given name and types compares natively.
+func NewComparison(name string, left, right *types.Type, arguments ...ir.Expr) *ir.Call {
 	for _, operator := range builtin.FindOperators(name) {
 		if operator.Left == left && operator.Right == right && operator.Function.Native == name {
 			return &ir.Call{Typed: trueTerm.Typed, Function: operator.Function, Operator: operator, Arguments: arguments}

@@ -53,20 +53,15 @@ func (b *block) estimateSelectivity(ignored []*ir.Source) (best selectivity) {
 	return best
 }
 
-// chooseSemiJoins gives each IN and EXISTS of WHERE the form that is faster: EXISTS searches the subquery for each row,
-// and IN reads the subquery once and can search for its rows.
+// chooseSemiJoins gives each IN and EXISTS of WHERE the form that is likely to be faster: EXISTS searches the subquery
+// for each row, and IN reads the subquery once and can search for its rows.
 func (b *block) chooseSemiJoins() {
 	for _, term := range ir.SplitConjunction(*b.where) {
-		subquery, isSubquery := term.(*ir.Subquery)
-		if !isSubquery || subquery.Kind != ir.SubqueryExists && subquery.Kind != ir.SubqueryAny {
+		subquery := asSemiJoin(term)
+		if subquery == nil {
 			continue
 		}
-		q := subquery.Source.Query
-		s := q.Select
-		if s == nil || s.From == nil || s.IsGrouped || s.DistinctOn != nil || s.HasWindows || s.HasSetFunctions || q.With != nil || q.Locks != nil ||
-			q.Limit != nil && (subquery.Kind == ir.SubqueryAny || !isPositive(q.Limit)) || q.Offset != nil || ir.GetUsage(term).IsVolatile {
-			continue
-		}
+		s := subquery.Source.Query.Select
 		inner := &block{from: s.From, sources: ir.ListSources(s.From...), where: &s.Where}
 		if subquery.Kind == ir.SubqueryExists {
 			b.convertExists(subquery, inner)
@@ -74,6 +69,33 @@ func (b *block) chooseSemiJoins() {
 			b.convertMembership(subquery, inner)
 		}
 	}
+}
+
+// asSemiJoin returns nil unless term is an EXISTS or an ANY whose subquery only joins and filters.
+func asSemiJoin(term ir.Expr) *ir.Subquery {
+	subquery, isSubquery := term.(*ir.Subquery)
+	if !isSubquery || subquery.Kind != ir.SubqueryExists && subquery.Kind != ir.SubqueryAny {
+		return nil
+	}
+	q := subquery.Source.Query
+	s := q.Select
+	if s == nil || s.From == nil || s.IsGrouped || s.DistinctOn != nil || s.HasWindows || s.HasSetFunctions || q.With != nil || q.Locks != nil ||
+		q.Limit != nil && (subquery.Kind == ir.SubqueryAny || !isPositive(q.Limit)) || q.Offset != nil || ir.GetUsage(term).IsVolatile {
+		return nil
+	}
+	return subquery
+}
+
+// ListSemiJoinForms returns the forms of a term of WHERE with EXISTS and with an IN that does not read outer. Either
+// may be nil. They share their sources, so a statement can have only one.
+func ListSemiJoinForms(term ir.Expr, outer []*ir.Source) (exists, membership *ir.Subquery) {
+	if exists = asSemiJoin(term); exists != nil && exists.Kind == ir.SubqueryAny {
+		exists = buildExists(exists)
+	}
+	if exists == nil {
+		return nil, nil
+	}
+	return exists, buildMembership(exists, outer)
 }
 
 func isPositive(limit ir.Expr) bool {
@@ -92,25 +114,34 @@ func isIndexed(key ir.Expr, sources []*ir.Source) bool {
 	return column != nil && slices.Contains(sources, column.Source) && IsIndexKey(column.Source, key, nil)
 }
 
-// convertExists makes an IN of a subquery that is more selective than b, and that reads b only in equalities.
+// convertExists makes an IN of a subquery that is more selective than b.
 func (b *block) convertExists(subquery *ir.Subquery, inner *block) {
 	innerSelectivity := inner.estimateSelectivity(b.sources)
 	if innerSelectivity <= b.estimateSelectivity(nil) || innerSelectivity == selectsRange || b.isLimited && innerSelectivity < selectsUniqueKey {
 		return
 	}
-	selection := &ir.Select{From: inner.from}
+	if membership := buildMembership(subquery, b.sources); membership != nil && slices.ContainsFunc(ir.SplitConjunction(membership.Condition), func(pair ir.Expr) bool {
+		return isIndexed(pair.(*ir.Call).Arguments[0], b.sources)
+	}) {
+		*subquery = *membership
+	}
+}
+
+// buildMembership returns nil unless the subquery of exists reads outer, and only in equalities.
+func buildMembership(exists *ir.Subquery, outer []*ir.Source) *ir.Subquery {
+	inner := exists.Source.Query.Select
+	selection := &ir.Select{From: inner.From}
 	q := &ir.Query{Select: selection}
 	source := &ir.Source{Query: q}
 	var pairs []ir.Expr
-	isSearchable := false
-	for _, term := range ir.SplitConjunction(*inner.where) {
-		if !ir.GetUsage(term).References(b.sources...) {
+	for _, term := range ir.SplitConjunction(inner.Where) {
+		if !ir.GetUsage(term).References(outer...) {
 			addTerm(&selection.Where, term)
 			continue
 		}
-		comparisons := ListComparisons(inner.sources, []ir.Expr{term})
+		comparisons := ListComparisons(ir.ListSources(inner.From...), []ir.Expr{term})
 		if len(comparisons) != 1 || !comparisons[0].IsEquality || term.(*ir.Call).Operator == nil {
-			return
+			return nil
 		}
 		c := comparisons[0]
 		selection.Targets, q.Columns = append(selection.Targets, c.Key), append(q.Columns, ir.Column{Typed: c.Key.GetType()})
@@ -120,33 +151,38 @@ func (b *block) convertExists(subquery *ir.Subquery, inner *block) {
 		if call.Arguments[0] == c.Key {
 			left, right = right, left
 		}
-		pair := newComparison("=", left, right, c.Value, source.NewRef(len(pairs)))
+		pair := NewComparison("=", left, right, c.Value, source.NewRef(len(pairs)))
 		if pair == nil {
-			return
+			return nil
 		}
-		pairs, isSearchable = append(pairs, pair), isSearchable || isIndexed(c.Value, b.sources)
+		pairs = append(pairs, pair)
 	}
-	if isSearchable && !q.GetUsage().References(b.sources...) {
-		subquery.Kind, subquery.Source, subquery.Condition = ir.SubqueryAny, source, ir.NewLogical(ir.And, pairs...)
+	if pairs == nil || q.GetUsage().References(outer...) {
+		return nil
 	}
+	return &ir.Subquery{Typed: exists.Typed, Kind: ir.SubqueryAny, Source: source, Condition: ir.NewLogical(ir.And, pairs...)}
 }
 
 // convertMembership makes an EXISTS of a subquery that reads b, or that is less selective than b and has an index.
 func (b *block) convertMembership(subquery *ir.Subquery, inner *block) {
-	q, isSearchable := subquery.Source.Query, false
-	var terms []ir.Expr
-	for index, term := range ir.SplitConjunction(subquery.Condition) {
+	q, exists, outerSelectivity := subquery.Source.Query, buildExists(subquery), b.estimateSelectivity(nil)
+	isSearchable := slices.ContainsFunc(q.Select.Targets, func(target ir.Expr) bool { return isIndexed(target, inner.sources) })
+	if exists != nil && (q.GetUsage().References(b.sources...) || isSearchable && outerSelectivity >= selectsKey && outerSelectivity > inner.estimateSelectivity(nil)) {
+		*subquery = *exists
+	}
+}
+
+// buildExists returns nil unless membership compares only with native equalities.
+func buildExists(membership *ir.Subquery) *ir.Subquery {
+	inner := membership.Source.Query.Select
+	terms := ir.SplitConjunction(inner.Where)
+	for index, term := range ir.SplitConjunction(membership.Condition) {
 		pair, isCall := term.(*ir.Call)
 		if !isCall || pair.Function.Native != "=" || ir.AsColumn(pair.Arguments[1]) == nil {
-			return
+			return nil
 		}
-		key := &ir.Cast{Typed: pair.Arguments[1].GetType(), Operand: q.Select.Targets[index], Method: ir.CastRelabel}
-		terms, isSearchable = append(terms, replaceOperand(pair, 1, key)), isSearchable || isIndexed(key, inner.sources)
+		terms = append(terms, replaceOperand(pair, 1, &ir.Cast{Typed: pair.Arguments[1].GetType(), Operand: inner.Targets[index], Method: ir.CastRelabel}))
 	}
-	outerSelectivity := b.estimateSelectivity(nil)
-	if q.GetUsage().References(b.sources...) || isSearchable && outerSelectivity >= selectsKey && outerSelectivity > inner.estimateSelectivity(nil) {
-		condition := ir.NewLogical(ir.And, append(ir.SplitConjunction(*inner.where), terms...)...)
-		subquery.Kind, subquery.Condition = ir.SubqueryExists, nil
-		subquery.Source = &ir.Source{Query: &ir.Query{Select: &ir.Select{From: inner.from, Where: condition}}}
-	}
+	q := &ir.Query{Select: &ir.Select{From: inner.From, Where: ir.NewLogical(ir.And, terms...)}}
+	return &ir.Subquery{Typed: membership.Typed, Kind: ir.SubqueryExists, Source: &ir.Source{Query: q}}
 }

@@ -77,3 +77,17 @@ SELECT * FROM jobs WHERE state IN ('done', 'new') AND queued > -1000 ORDER BY qu
 SELECT * FROM (SELECT * FROM jobs WHERE state = 'done' ORDER BY id DESC LIMIT 3) j LEFT JOIN b ON b.a_id = j.id;
 UPDATE jobs SET priority = 0 WHERE id = (SELECT id FROM jobs WHERE state = 'done' ORDER BY id LIMIT 1);
 SELECT * FROM a JOIN keyed ON keyed.seen BETWEEN a.d AND a.d + 1 WHERE a.id = 7;
+SELECT * FROM jobs WHERE state = 'done' AND queued > -9;
+SELECT * FROM jobs WHERE queued > -9 ORDER BY id DESC LIMIT 3;
+SELECT * FROM jobs WHERE queued > -1900 ORDER BY id LIMIT 3;
+SELECT state, count(*) FROM jobs WHERE queued > -9 GROUP BY state;
+SELECT max(queued), min(queued) FROM jobs WHERE state = 'done';
+SELECT * FROM jobs WHERE queued < -1000 OR queued = -1000 AND id < 5 ORDER BY queued DESC, id DESC LIMIT 3;
+SELECT * FROM jobs JOIN a ON a.id = jobs.id WHERE state = 'done' AND a.j < 50 ORDER BY queued LIMIT 3;
+SELECT * FROM jobs JOIN b ON b.a_id = jobs.id WHERE state = 'done' AND b.id < 9;
+SELECT * FROM jobs WHERE id IN (SELECT a_id FROM b WHERE k > 0) ORDER BY id LIMIT 3;
+SELECT * FROM b WHERE EXISTS (SELECT FROM jobs WHERE jobs.id = b.a_id AND state = 'failed') ORDER BY id DESC LIMIT 3;
+DELETE FROM jobs WHERE state = 'done' AND queued < -1995;
+SELECT DISTINCT ON (a.id) * FROM a JOIN b ON b.a_id = a.id ORDER BY a.id, b.k LIMIT 3;
+SELECT a.id, s.n FROM a LEFT JOIN (SELECT a_id, count(*) AS n FROM b GROUP BY 1) s ON s.a_id = a.id ORDER BY a.id LIMIT 3;
+WITH u AS (UPDATE b SET k = 3 WHERE id = 9 RETURNING a_id) SELECT count(*) FROM b JOIN u USING (a_id);
