@@ -48,6 +48,8 @@ func DescribeRoutine(database *catalog.Database, routine *catalog.Routine) *buil
 		IsStrict: routine.IsStrict, Result: database.GetType(routine.Result)}
 	if routine.ReturnsSet {
 		function.Kind = builtin.KindSetReturning
+	} else if routine.Aggregate != nil {
+		function.Kind = builtin.KindAggregate
 	}
 	for _, input := range routine.ListInputs() {
 		function.ArgumentTypes, function.ArgumentNames = append(function.ArgumentTypes, database.GetType(input.Type)), append(function.ArgumentNames, input.Name)
@@ -80,14 +82,16 @@ func completeRoutineCall(s *scope, call *ir.Call) {
 		}
 	}
 	const maxInlineDepth = 8 // A recursive function is called instead.
-	if node := findBodyExpression(routine); node != nil && !overload.IsRecord(call.Type) && call.Type != types.Void && s.storedDepth < maxInlineDepth {
+	if node := findBodyExpression(routine); node != nil && !overload.IsRecord(call.Type) && call.Type != types.Void &&
+		!call.Function.IsPolymorphic() && !slices.Contains(call.Function.ArgumentTypes, types.Record) && s.storedDepth < maxInlineDepth {
 		inlineBody(s, routine, call, node)
 	}
 }
 
 // findBodyExpression returns the expression of a function of the form SELECT expression, or nil.
 func findBodyExpression(routine *catalog.Routine) *ast.Node {
-	if routine.Language != catalog.LanguageSQL || routine.ReturnsSet || (routine.IsSecurityDefiner || routine.SearchPath != nil) && routine.Volatility != "i" {
+	if routine.Language != catalog.LanguageSQL || routine.ReturnsSet || routine.Aggregate != nil || routine.Settings != nil ||
+		(routine.IsSecurityDefiner || routine.SearchPath != nil) && routine.Volatility != "i" {
 		return nil
 	}
 	node, _ := scan.Parse(routine.Body)

@@ -3,7 +3,7 @@ package deparse
 import "quorate/internal/postgres/ir"
 
 func (p *printer) printAggregate(e *ir.Aggregate) {
-	p.writeName(e.Function.Name)
+	p.printFunctionName(e.Function)
 	p.write("(")
 	p.writeIf(e.IsDistinct, "DISTINCT ")
 	p.writeIf(len(e.Arguments) == 0 && e.Function.Name == "count", "*")

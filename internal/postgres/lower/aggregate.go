@@ -9,6 +9,9 @@ import (
 )
 
 func renderAggregate(r *renderer, node *ir.Aggregate) string {
+	if node.Function.IsRoutine() {
+		return renderRoutineAggregate(r, node)
+	}
 	if node.Function.Name == "regr_count" { // A dispatcher returns NULL without rows.
 		return "coalesce(" + renderAggregateCall(r, node) + ", 0)"
 	}

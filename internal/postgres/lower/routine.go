@@ -7,6 +7,8 @@ import (
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
+	"quorate/internal/query"
 )
 
 // RoutineCall is the Action of a step that calls a function once. Each of its rows has one result.
@@ -71,7 +73,7 @@ func visitUnconditionalCalls(roots []ir.Expr, visit func(*ir.Call)) {
 
 func addCallSteps(r *renderer, call *ir.Call) {
 	p := r.planner
-	arguments := r.addStep(r.formatRowQuery(renderList(r, call.Arguments)), OutputBuffer, false)
+	arguments := r.addStep(r.formatRowQuery(renderList(r, ListRoutineArguments(call.Function, call.Arguments))), OutputBuffer, false)
 	if p.addCalledWriter(call); p.hoistedCalls == nil {
 		p.hoistedCalls = map[*ir.Call]buffer{}
 	}
@@ -99,7 +101,7 @@ func renderRoutineCall(r *renderer, call *ir.Call) string {
 		}
 		return "(SELECT c0 FROM " + table + ")"
 	}
-	arguments := renderList(r, call.Arguments)
+	arguments := renderList(r, ListRoutineArguments(function, call.Arguments))
 	if call.Body != nil && !ir.GetUsage(call.Arguments...).IsVolatile {
 		return renderInlinedBody(r, call, arguments)
 	}
@@ -125,6 +127,26 @@ func renderRoutineCall(r *renderer, call *ir.Call) string {
 		helper = builtin.CallVolatileRoutine
 	}
 	return helper.FormatCall(append([]string{formatOID(function.OID)}, arguments...), nil)
+}
+
+// ListRoutineArguments returns arguments, followed by the OIDs of their types if function is polymorphic.
+func ListRoutineArguments(function *builtin.Function, arguments []ir.Expr) []ir.Expr {
+	all := slices.Clip(arguments)
+	for index := 0; index < len(arguments) && function.IsPolymorphic(); index++ {
+		all = append(all, &ir.Const{Typed: ir.NewTyped(types.ObjectID), Value: query.NewInteger(int64(arguments[index].GetType().Type.OID))})
+	}
+	return all
+}
+
+// renderRoutineAggregate passes the packed rows of a group to an aggregate that a user has defined.
+func renderRoutineAggregate(r *renderer, node *ir.Aggregate) string {
+	if node.Window != nil { // Each frame would be computed from its start.
+		refuseFeature("the aggregate %s, which a user has defined, with OVER", node.Function.Name)
+	}
+	collection := *node
+	collection.Function = builtin.CollectRows
+	typeOIDs := renderList(r, ListRoutineArguments(node.Function, node.Arguments)[len(node.Arguments):])
+	return builtin.CallRoutine.FormatCall(append([]string{formatOID(node.Function.OID), renderAggregateCall(r, &collection)}, typeOIDs...), nil)
 }
 
 func renderInlinedBody(r *renderer, call *ir.Call, arguments []string) string {

@@ -93,7 +93,9 @@ func listUpdates(write *ir.Write) []ir.Assignment {
 }
 
 func listTriggers(p *planner, write *ir.Write, event catalog.TriggerEvent) []*catalog.Trigger {
-	return p.statement.Database.ListFiredTriggers(write.Target.Relation.OID, event, listAssignedNumbers(listUpdates(write)))
+	triggers := p.statement.Database.ListFiredTriggers(write.Target.Relation.OID, event, listAssignedNumbers(listUpdates(write)))
+	namesPartition := len(write.Views) > 0 && write.Views[len(write.Views)-1].Bound != nil
+	return slices.DeleteFunc(triggers, func(trigger *catalog.Trigger) bool { return namesPartition && !trigger.IsRowLevel })
 }
 
 func listTriggeredKeys(p *planner, write *ir.Write, event catalog.TriggerEvent) []catalog.TableConstraint {
