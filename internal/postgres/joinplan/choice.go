@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/postgres/ir"
-"quorate/internal/postgres/optimize"
+	"quorate/internal/postgres/optimize"
 )
 
 // maxCandidateCount bounds the probes of one round. The least promising candidates are dropped.
@@ -241,4 +241,3 @@ func (c *Choice) addTemporaryCandidate(dialect Dialect) {
 		}
 	}
 }
-

@@ -1,9 +1,9 @@
 package joinplan
 
 import (
-"slices"
+	"slices"
 
-"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/ir"
 )
 
 // Hints restrict SQLite's planner.
