@@ -23,6 +23,7 @@ type campaign struct {
 	// answers has one element per incarnation. The first is the process's own.
 	answers             []Answer
 	startedAt, resendAt time.Duration
+	check               candidateCheck
 	// electable runs while the pre-votes form an exact quorum.
 	electable stallTimer
 	// hasYielded limits the deferral to another prober to once per probe, because that prober may
@@ -117,9 +118,8 @@ func (c *Core) sendCampaignRequest(address string) {
 	message := Message{Kind: MessageVote, Last: c.log.last}
 	if c.role == roleProber {
 		message.Kind, message.Round, message.Route = MessageProbe, c.round, address
-		// A successor that cannot replicate would add its own stall timeout to that of the inviting leader.
-		message.IsInvitation = c.now < c.follower.invitedUntil
-		message.CannotLead = !c.canCampaign() || c.isImpaired() || c.follower.chosenAt != 0
+		message.TestsBulkChannel = c.campaign.check.isRunning() || c.follower.chosenAt != 0
+		message.CannotLead = !c.canCampaign() || c.isImpaired() || message.TestsBulkChannel
 		message.Previous, message.ViewDigest = c.log.getPosition(c.log.commit), c.log.computeViewDigest(c.log.commit)
 	}
 	c.sendToAddress(address, &message)

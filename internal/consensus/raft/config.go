@@ -127,6 +127,9 @@ func (c *Config) stallTimeout() time.Duration { return c.ElectionTimeout * 5 / 4
 // resignationPeriod is how long a leader that resigned for a stall is not ready and campaigns last.
 func (c *Config) resignationPeriod() time.Duration { return 10 * c.ElectionTimeout }
 
+// successionPeriod is how long after its last contact with a leader a voter begins each probe with a candidate check.
+func (c *Config) successionPeriod() time.Duration { return 4 * c.ElectionTimeout }
+
 // contactTimeout is how long a silent process outside the view is remembered.
 func (c *Config) contactTimeout() time.Duration { return 2 * c.ElectionTimeout }
 

@@ -66,6 +66,8 @@ type failureDetector struct {
 	mistakes, repeatedMistakes windowedMaximum
 	// measuredTime is the sum of the gaps between messages.
 	measuredTime time.Duration
+	// contactAt is the time of the last message from any leader.
+	contactAt time.Duration
 	// commandAt is when this process last proposed or received a command.
 	commandAt time.Duration
 	// suspect is the last leader that was suspected for its silence, which began at suspectContactAt.
@@ -138,7 +140,7 @@ func (c *Core) recordLeaderContact() {
 		c.detector.addDelay(c.now, c.now-state.contactAt-c.computeIdleAllowance())
 		c.detector.measuredTime += c.now - state.contactAt
 	}
-	state.contactAt = c.now
+	state.contactAt, c.detector.contactAt = c.now, c.now
 	if state.isSuspected && c.now >= state.invitedUntil {
 		state.isSuspected, c.settledAnswers = false, nil
 		c.stopCampaign()

@@ -169,8 +169,10 @@ type Message struct {
 	// IsDatabaseUnusable describes the sender of an acknowledgement.
 	IsDatabaseUnusable bool
 	// IsInvitation, in an append or a transfer, invites the recipient to probe, so that the leader is
-	// replaced only if a quorum can do without it. In an invited probe it only selects the channel, and is not encoded.
+	// replaced only if a quorum can do without it.
 	IsInvitation bool
+	// TestsBulkChannel sends a probe the way that the sender's appends would go. It is not encoded.
+	TestsBulkChannel bool
 	// IsLeaderImpaired, in a transfer, asks the recipient to check first that it reaches a quorum without
 	// the sender. Release 0.3.0 ignores it.
 	IsLeaderImpaired bool
@@ -182,10 +184,9 @@ type Message struct {
 }
 
 // IsBulk reports whether m travels on the bulk channel. An append without entries does too, because
-// it must not overtake the appends whose arrival it tests. An invited probe tests the channel itself, and
-// a health message measures it.
+// it must not overtake the appends whose arrival it tests. A health message measures the channel.
 func (m *Message) IsBulk() bool {
-	return m.Kind == MessageAppend || m.Kind == MessageFetchReply || m.Kind == MessageProbe && m.IsInvitation || m.Kind.IsHealth()
+	return m.Kind == MessageAppend || m.Kind == MessageFetchReply || m.TestsBulkChannel || m.Kind.IsHealth()
 }
 
 // Envelope is an outgoing message and the peer address of its recipient.

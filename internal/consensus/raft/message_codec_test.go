@@ -64,7 +64,7 @@ func TestMessageEncodingEqualsThatOfRelease030(t *testing.T) {
 	}
 }
 
-func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
+func TestMessageEncodingKeepsEveryEncodedField(t *testing.T) {
 	examples := append(slices.Collect(maps.Values(release030Messages)), newExampleMessage(),
 		Message{Kind: MessageProbeReply, HasLeader: true, LeaderIncarnation: [2]uint64{1 << 63, 2}},
 		Message{Kind: MessageHeartbeat, SilenceMilliseconds: 1, Standby: StandbyReport{[2]uint64{2, 3}, 4}},
@@ -85,7 +85,7 @@ func TestMessageEncodingKeepsEveryFieldButFrom(t *testing.T) {
 	}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
 		hasField := func(example Message) bool { return !reflect.ValueOf(example).FieldByIndex(field.Index).IsZero() }
-		if slices.ContainsFunc(examples, hasField) == (field.Name == "From") {
+		if slices.ContainsFunc(examples, hasField) == (field.Name == "From" || field.Name == "TestsBulkChannel") {
 			t.Errorf("the examples do not cover field %s", field.Name)
 		}
 	}

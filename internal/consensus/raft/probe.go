@@ -19,6 +19,7 @@ func (c *Core) startProbe() {
 	if wasFollower {
 		c.campaign.hasYielded, c.campaign.rivals = previous.hasYielded, previous.rivals
 	}
+	c.startCandidateCheck()
 	c.evaluateProbe()
 }
 
@@ -40,7 +41,7 @@ func (c *Core) handleProbe(message *Message) {
 	hasLeader := c.findTrustedLeader() != nil
 	// A second election would depose the winner of the first, whose first entry then outdates its log.
 	hasJustVoted := c.now-c.votedAt < c.config.probeWindow()
-	isGranted := !hasLeader && !hasJustVoted && c.isLogAcceptable(message.Last)
+	isGranted := !hasLeader && !hasJustVoted && !c.isRestartedLeader(message) && c.isLogAcceptable(message.Last)
 	var memberStatus MemberStatus
 	if !hasLeader && c.log.contradictsCommit(message.Previous, message.ViewDigest) {
 		c.divergedNodeID, memberStatus = message.From.NodeID, MemberStatusDiverged
@@ -104,6 +105,9 @@ func (c *Core) shouldYield(probe *Message) bool {
 	if isProberExact := members.HasVoter(probe.From.Incarnation()); !isProberExact && members.HasVoter(c.incarnation) {
 		return false
 	}
+	if c.campaign.check.isRunning() {
+		return true
+	}
 	if c.role == roleFollower {
 		return c.electionDeadline < c.now+2*c.config.probeWindow()
 	}
@@ -153,6 +157,10 @@ func (c *Core) evaluateProbe() {
 	view, isWindowOpen := c.log.latestView(), c.isProbeWindowOpen()
 	if !isWindowOpen {
 		c.settledAnswers = c.campaign.answers
+	}
+	if c.campaign.check.isRunning() {
+		c.advanceCandidateCheck()
+		return
 	}
 	hasExactQuorum := view.HasQuorum(nil, c.campaign.hasGranted)
 	c.campaign.electable.observeProgress(c.now, 0, hasExactQuorum)

@@ -80,4 +80,7 @@ func (c *Core) ReportDurable(sequence uint64) {
 	} else if c.follower.leader != nil && queue.durableIndex > previousIndex {
 		c.follower.isAcknowledgementDue = true
 	}
+	if c.campaign.check.isRunning() {
+		c.advanceCandidateCheck()
+	}
 }

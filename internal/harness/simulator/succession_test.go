@@ -82,7 +82,7 @@ var successionScenarios = []scenario{
 		s.waitUntil("the target to lead", func() bool { return b.process.state.IsServing })
 	}},
 	{"resigned leader has the first pre-votes", 5, func(s *script, a, _, _ *host) {
-		a.dropAppends(faultDuration)
+		a.dropAppends(time.Second) // Its candidate check passes later, so only its resignation holds it back.
 		s.measureWriteStall(time.Second)
 		successor := s.waitForLeader().host
 		s.interceptPacket = func(sent *packet) bool {
