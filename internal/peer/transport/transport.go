@@ -80,7 +80,8 @@ type Transport struct {
 	sentBytes, receivedBytes, droppedMessages, refusedConnections, dialFailures atomic.Uint64
 
 	// flushSignal lets an idle worker share the writes of a Flush.
-	flushSignal scheduler.Signal
+	flushSignal   scheduler.Signal
+	hasIdleWorker func() bool
 
 	// mutex guards the fields below and the queue of every outbox. It is never held during I/O.
 	mutex           scheduler.Mutex
@@ -95,7 +96,7 @@ func New(listener net.Listener, options Options) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		outdatedPeerSeen: make(chan struct{}), options: options, listener: listener, idleTimeout: time.Minute, ctx: ctx, cancel: cancel, outboxes: make(map[outboxKey]*outbox),
-		resolver: newResolver(ctx), mutex: scheduler.NewMutex(), messageStallTimeout: messageStallTimeout,
+		resolver: newResolver(ctx), mutex: scheduler.NewMutex(), messageStallTimeout: messageStallTimeout, hasIdleWorker: scheduler.HasIdleWorker,
 	}
 }
 
@@ -174,7 +175,7 @@ func (t *Transport) Send(address string, message raft.Message) {
 // large messages and full sockets are left to the outbox's goroutine.
 func (t *Transport) Flush() {
 	for next, hasMore := t.claimUnflushedOutbox(); next != nil; next, hasMore = t.claimUnflushedOutbox() {
-		if hasMore && scheduler.HasIdleWorker() {
+		if hasMore && t.hasIdleWorker() {
 			t.flushSignal.Notify()
 		}
 		next.flushInline()
