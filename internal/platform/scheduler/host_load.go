@@ -13,8 +13,9 @@ import (
 // they mostly pass the processor to other polling threads and soon return. journal/decisions/peak-load.md has the figures.
 const (
 	hostSampleInterval = 250 * time.Millisecond
-	// Polling stops below minIdleShare of the processors. It uses about a sixth of them, so it resumes only at resumeIdleShare.
-	minIdleShare, resumeIdleShare = 0.17, 0.37
+	// Polling stops below minIdleShare of the processors. It uses up to a tenth of them, so it resumes only at resumeIdleShare.
+	// A wider gap lets one burst stop it for as long as a load lasts that has room for it (journal/decisions/spread-clients.md).
+	minIdleShare, resumeIdleShare = 0.10, 0.22
 )
 
 // hostTimes are the totals of the processors on which the process may run, in seconds.

@@ -8,7 +8,7 @@ func TestPollingStopsOnAFullHostUntilItHasRoomForPolling(t *testing.T) {
 	for _, step := range []struct {
 		idleShare float64
 		expected  bool
-	}{{0.3, true}, {0.1, false}, {0.3, false}, {0.5, true}} {
+	}{{0.15, true}, {0.05, false}, {0.15, false}, {0.28, true}} {
 		if policy.observeHostLoad(hostTimes{5, 9}, hostTimes{5 + step.idleShare, 10}); policy.isPolling() != step.expected {
 			t.Fatalf("polling = %t at an idle share of %g, expected %t", !step.expected, step.idleShare, step.expected)
 		}
