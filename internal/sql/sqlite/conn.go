@@ -116,6 +116,9 @@ type Conn struct {
 	searchObserver SearchObserver
 	// rowidContext is the sqlite3_context that each patched program copies.
 	rowidContext string
+	// interpreter may be nil. hasRefused is like an interruption, but outlasts SetLimits.
+	interpreter Interpreter
+	hasRefused  bool
 }
 
 const (
@@ -282,7 +285,7 @@ func (c *Conn) QueryInteger(sql string) (int64, error) {
 
 // InTransaction reports whether an explicit transaction is open.
 func (c *Conn) InTransaction() bool {
-	return !c.IsBroken() && c.module.Xsqlite3_get_autocommit(c.handle) == 0
+	return !c.IsBroken() && (c.interpreter != nil || c.module.Xsqlite3_get_autocommit(c.handle) == 0)
 }
 
 // HasDeferredViolations reports whether a deferred foreign key would make a commit fail now.
@@ -327,6 +330,8 @@ func (c *Conn) checkCode(code int32) error {
 		return c.memory.refusal
 	case c.meter.interruption != nil:
 		return c.meter.interruption
+	case c.hasRefused:
+		return ErrRefused
 	case code == codeOK || code == codeRow || code == codeDone:
 		return nil
 	case c.findPostgresError(code) != nil:

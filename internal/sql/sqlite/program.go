@@ -80,6 +80,9 @@ var instructionClasses atomic.Pointer[[256]instructionClass]
 // opcodesByName is set before instructionClasses.
 var opcodesByName atomic.Pointer[map[string]byte]
 
+// opcodeNames is the inverse of opcodesByName, and is set with it.
+var opcodeNames atomic.Pointer[[256]string]
+
 // loadInstructionClasses makes EXPLAIN name each opcode, because their numbers change with the release of SQLite.
 func (c *Conn) loadInstructionClasses() error {
 	const lastOpcodeName = "Abortable"
@@ -112,6 +115,11 @@ func (c *Conn) loadInstructionClasses() error {
 			classes[opcode] = class
 		}
 	}
+	names := new([256]string)
+	for name, opcode := range opcodes {
+		names[opcode] = name
+	}
+	opcodeNames.Store(names)
 	opcodesByName.Store(&opcodes)
 	instructionClasses.Store(classes)
 	return nil
@@ -142,7 +150,7 @@ func isPureModule(name string) bool {
 
 // analyzeProgram examines the main program of a statement that is not running a trigger.
 func (c *Conn) analyzeProgram(statement int32) programFacts {
-	const p3Offset, operandInteger, moduleOffset, moduleNameOffset = 12, 0xfd, 4, 4 // VTable.pMod and Module.zName.
+	const moduleOffset, moduleNameOffset = 4, 4 // VTable.pMod and Module.zName.
 	m, classes := &c.memory, instructionClasses.Load()
 	program, end := c.getProgram(statement)
 	facts, cursors := programFacts{address: program}, make([]cursorUse, 0, 8)

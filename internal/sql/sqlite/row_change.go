@@ -12,6 +12,9 @@ type RowChange struct {
 	OldRowid, NewRowid int64
 
 	conn *Conn
+	// isInterpreted says that oldRow and newRow hold the values, instead of SQLite.
+	isInterpreted  bool
+	oldRow, newRow []query.Value
 }
 
 // rowObservers is the state of SQLite's pre-update and update hooks.
@@ -51,17 +54,33 @@ func (i *imports) Xgo_preupdate_hook(_, _, operation, _, table int32, oldRowid, 
 
 // GetDepth returns 0 for a direct change, and otherwise the nesting depth of the trigger or foreign key action.
 func (r *RowChange) GetDepth() int {
+	if r.isInterpreted {
+		return 0
+	}
 	return int(r.conn.module.Xsqlite3_preupdate_depth(r.conn.handle))
 }
 
 // GetOldValue returns a column of an updated or deleted row, or NULL if SQLite cannot supply it.
 func (r *RowChange) GetOldValue(columnIndex int) query.Value {
+	if r.isInterpreted {
+		return getElement(r.oldRow, columnIndex)
+	}
 	return r.readColumn(r.conn.module.Xsqlite3_preupdate_old(r.conn.handle, int32(columnIndex), r.conn.scratch))
 }
 
 // GetNewValue is like GetOldValue for the new content of an inserted or updated row.
 func (r *RowChange) GetNewValue(columnIndex int) query.Value {
+	if r.isInterpreted {
+		return getElement(r.newRow, columnIndex)
+	}
 	return r.readColumn(r.conn.module.Xsqlite3_preupdate_new(r.conn.handle, int32(columnIndex), r.conn.scratch))
+}
+
+func getElement(row []query.Value, columnIndex int) query.Value {
+	if uint(columnIndex) >= uint(len(row)) {
+		return query.Value{}
+	}
+	return row[columnIndex]
 }
 
 func (r *RowChange) readColumn(code int32) query.Value {

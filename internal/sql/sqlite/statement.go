@@ -83,6 +83,10 @@ type Statement struct {
 	facts                 programFacts
 	// observedProgram is the address of the program that the SearchObserver has received, or 0.
 	observedProgram int32
+	// isStarted is set from the first Bind or Step until Reset. execution is then set if an Interpreter runs the statement.
+	isStarted   bool
+	execution   Execution
+	translation any
 }
 
 // IsReadOnly reports whether the statement leaves the database unchanged.
@@ -114,6 +118,10 @@ func (s *Statement) GetParameterNames() []string {
 // Bind copies value to the parameter with the given zero-based index, until Reset.
 func (s *Statement) Bind(index int, value *query.Value) (err error) {
 	defer s.conn.recoverTrap(&err, debug.SetPanicOnFault(true))
+	if s.startExecution() {
+		s.execution.Bind(index, *value)
+		return nil
+	}
 	module, position := s.conn.module, int32(index+1)
 	var code int32
 	switch value.Kind() {
@@ -170,14 +178,13 @@ func (s *Statement) Step() (_ []query.Value, err error) {
 	if interruption := c.meter.interruption; interruption != nil { // Starting a statement would clear SQLite's flag.
 		return nil, interruption
 	}
+	if s.startExecution() || c.hasRefused {
+		return s.stepExecution()
+	}
 	c.revocation.beginCall()
 	code := c.module.Xsqlite3_step(s.handle)
 	c.revocation.endCall()
-	if c.tracker.isActive && !s.isTracked {
-		s.isTracked = true
-		s.recordProgram()
-	}
-	if c.searchObserver != nil {
+	if s.trackProgram(); c.searchObserver != nil {
 		s.reportSearches()
 	}
 	if code == codeRow {
@@ -189,6 +196,14 @@ func (s *Statement) Step() (_ []query.Value, err error) {
 		return nil, err
 	}
 	return s.row, nil
+}
+
+// trackProgram follows each step.
+func (s *Statement) trackProgram() {
+	if s.conn.tracker.isActive && !s.isTracked {
+		s.isTracked = true
+		s.recordProgram()
+	}
 }
 
 func (c *Conn) readValue(value int32) query.Value {
@@ -208,12 +223,13 @@ func (c *Conn) readValue(value int32) query.Value {
 
 // Reset ends the execution. Every parameter must be bound again before the next one.
 func (s *Statement) Reset() {
-	if s.conn.IsBroken() {
+	wasStarted := s.isStarted
+	if s.isTracked = false; s.endExecution() || !wasStarted || s.conn.IsBroken() {
 		return
 	}
 	defer s.conn.recoverTrap(new(error), debug.SetPanicOnFault(true)) // SQLite finalizes the open aggregates.
 	s.conn.module.Xsqlite3_reset(s.handle)
-	s.conn.arenaUsed, s.isTracked = 0, false
+	s.conn.arenaUsed = 0
 	if s.hasHeapBindings {
 		s.conn.module.Xsqlite3_clear_bindings(s.handle)
 		s.hasHeapBindings = false
@@ -229,7 +245,7 @@ func (s *Statement) Execute() error {
 
 // Close frees the statement.
 func (s *Statement) Close() {
-	if !s.conn.IsBroken() {
+	if s.endExecution(); !s.conn.IsBroken() {
 		defer s.conn.recoverTrap(new(error), debug.SetPanicOnFault(true))
 		s.conn.module.Xsqlite3_finalize(s.handle)
 	}
