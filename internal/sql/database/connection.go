@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/rowvm"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
@@ -30,7 +31,8 @@ type Connection struct {
 	sequence uint64 // The sequence of the version that Session has cached, or 0.
 	// hasLoadedSchema says that the last Attach has opened the session or reloaded its schema.
 	hasLoadedSchema bool
-	page            [pagestore.PageSize]byte
+	writeSetUse
+	page [pagestore.PageSize]byte
 }
 
 // NewConnection returns a detached Connection. See session.Config for the parameters.
@@ -78,7 +80,10 @@ func (c *Connection) InterceptMisses(onMiss func(pagestore.PageID) error) { c.pa
 
 // Attach takes over the caller's pin of version, and begins a transaction.
 // The caller must call Detach even after an error.
-func (c *Connection) Attach(version *pagestore.Version) error {
+func (c *Connection) Attach(version *pagestore.Version) error { return c.attach(version, nil) }
+
+// attach takes over writeSet, which may be nil.
+func (c *Connection) attach(version *pagestore.Version, writeSet *rowvm.WriteSet) error {
 	c.pages.version, c.hasLoadedSchema = version, false
 	if c.Session == nil || version.Sequence() != c.sequence {
 		if err := c.refresh(version); err != nil {
@@ -89,7 +94,9 @@ func (c *Connection) Attach(version *pagestore.Version) error {
 	c.Session.SetSchemaVersion(c.State.SchemaVersion())
 	c.Session.SetLimits(sqlite.NoLimits)
 	c.Session.SetCounters(sqlite.Counters{})
-	if c.Session.InTransaction() { // A reader keeps its transaction for as long as its version.
+	if writeSet != nil {
+		c.startInterpreter(writeSet)
+	} else if c.Session.InTransaction() { // A reader keeps its transaction for as long as its version.
 		return nil
 	}
 	return c.Session.Begin()
@@ -108,7 +115,7 @@ func (c *Connection) refresh(version *pagestore.Version) (err error) {
 	if c.Session != nil && c.State.SchemaVersion() == oldSchemaVersion {
 		return c.invalidatePages(oldSequence, oldRedirectionID)
 	}
-	c.hasLoadedSchema = true
+	c.hasLoadedSchema, c.interpreter = true, nil
 	if c.Session != nil && c.ReloadsSchema && c.reloadSchema() == nil {
 		return nil
 	}
@@ -152,6 +159,9 @@ func (c *Connection) invalidatePages(oldSequence, oldRedirectionID uint64) error
 func (c *Connection) Detach() {
 	if c.pages.version == nil {
 		return
+	}
+	if c.writeSet != nil {
+		c.discardWriteSet()
 	}
 	if s := c.Session; s != nil {
 		isReusable := !s.IsBroken() && c.isSmallEnoughToKeep()

@@ -6,19 +6,21 @@ import (
 
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/readset"
+	"quorate/internal/sql/rowvm"
 	"quorate/internal/sql/session"
 	"quorate/internal/sql/sqlite"
 	"quorate/internal/storage/pagestore"
 )
 
 // SuspendedTransaction is a transaction of session.ModeSpeculative that occupies no Connection: a pinned version
-// and the pages that it has changed there.
+// and the pages that it has changed there, or its write set.
 type SuspendedTransaction struct {
 	session.SuspendedTransaction
 	version *pagestore.Version // It is nil in the zero value, and after Release or Connection.Resume.
 	// changed is nil if the transaction has changed no page.
 	changed   *PrivatePages
 	pageCount uint32
+	writeSet  *rowvm.WriteSet
 }
 
 // IsEmpty reports whether t holds no transaction.
@@ -32,20 +34,28 @@ func (t *SuspendedTransaction) Release() {
 	if t.changed != nil {
 		t.changed.recycle()
 	}
+	if t.writeSet != nil {
+		t.writeSet.Release()
+	}
 	*t = SuspendedTransaction{}
 }
 
 // Mark is an earlier state of a SuspendedTransaction. The zero value, and a mark of a released transaction, are invalid.
 type Mark struct {
+	// Either pages is set, or writeSet with its generation in number and its count of changes in depth.
 	pages     *PrivatePages
+	writeSet  *rowvm.WriteSet
 	depth     int
 	number    uint64
 	pageCount uint32
 	counters  sqlite.Counters
 }
 
-// SetMark returns the present state, or an invalid Mark if the transaction has changed no page. Marks nest.
+// SetMark returns the present state, or an invalid Mark if the transaction has neither a write set nor a changed page. Marks nest.
 func (t *SuspendedTransaction) SetMark() Mark {
+	if t.writeSet != nil {
+		return Mark{writeSet: t.writeSet, depth: t.writeSet.CountChanges(), number: t.writeSet.Generation(), counters: t.Counters()}
+	}
 	if t.changed == nil {
 		return Mark{}
 	}
@@ -59,11 +69,15 @@ func (t *SuspendedTransaction) hasMark(mark *Mark) bool {
 
 // RollBackTo returns to mark and reports true, if that is valid. It removes the later marks.
 func (t *SuspendedTransaction) RollBackTo(mark *Mark) bool {
-	if !t.hasMark(mark) {
+	switch {
+	case t.writeSet != nil && mark.writeSet == t.writeSet && mark.number == t.writeSet.Generation():
+		t.writeSet.RollBackTo(mark.depth)
+	case t.hasMark(mark):
+		t.changed.rollBackToMark(mark.depth)
+		t.pageCount = mark.pageCount
+	default:
 		return false
 	}
-	t.changed.rollBackToMark(mark.depth)
-	t.pageCount = mark.pageCount
 	t.SetCounters(mark.counters)
 	return true
 }
@@ -95,7 +109,9 @@ func (c *Connection) SuspendWithoutNewChanges(suspended *SuspendedTransaction, c
 		c.Detach()
 		return
 	}
-	suspended.SetCounters(counters)
+	if suspended.SetCounters(counters); c.writeSet != nil {
+		c.writeSet.RollBackTo(c.resumedChangeCount)
+	}
 	c.movePagesTo(suspended)
 }
 
@@ -137,7 +153,7 @@ func (t *SuspendedTransaction) mayHaveMovedRows(number uint32, base *LivePages) 
 
 func (c *Connection) movePagesTo(suspended *SuspendedTransaction) {
 	suspended.version, suspended.pageCount, c.pages.version = c.pages.version, c.pages.pageCount, nil
-	if !c.pages.changed.IsEmpty() {
+	if suspended.writeSet = c.takeWriteSet(); !c.pages.changed.IsEmpty() {
 		suspended.changed, c.pages.changed = c.pages.changed, c.database.NewPrivatePages()
 		c.sequence, c.pages.hasNewWrites = 0, false // The session's cache holds pages of that transaction.
 	}
@@ -149,12 +165,12 @@ func (c *Connection) movePagesTo(suspended *SuspendedTransaction) {
 // Resume is Attach for the transaction in suspended, which it empties.
 func (c *Connection) Resume(suspended *SuspendedTransaction) error {
 	defer suspended.Release()
-	version := suspended.version
-	suspended.version = nil
+	version, writeSet := suspended.version, suspended.writeSet
+	suspended.version, suspended.writeSet = nil, nil
 	if suspended.changed != nil {
 		c.sequence = 0
 	}
-	if err := c.Attach(version); err != nil {
+	if err := c.attach(version, writeSet); err != nil {
 		return err
 	}
 	if suspended.changed != nil {

@@ -113,7 +113,7 @@ func (t *Table) TrackValues() { t.tracksValues.Store(true) }
 // TracksValues reports whether a write must list ChangeSet.Others, because such locks may exist.
 func (t *Table) TracksValues() bool { return t.tracksValues.Load() }
 
-// Release releases the locks of owner. The next holders of its exclusive ones must read a version after
+// Release releases the locks of owner. The next conflicting holders of its exclusive and ModeShared ones must read a version after
 // outdatedSequence, because a lock can guard other rows than its own.
 func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
 	t.mutex.Lock()
@@ -182,6 +182,9 @@ func (t *Table) releaseLocked(owner *Owner, firstIndex int, outdatedSequence uin
 	for index, key := range owner.keys[firstIndex:] {
 		t.yieldLocked(index)
 		held := t.locks[key]
+		if held != nil && outdatedSequence > 0 && held.holder == nil && held.sharedMode == ModeShared {
+			t.changes.recordChange(key, ModeShared, outdatedSequence)
+		}
 		if held != nil && t.releaseShareLocked(held, owner) {
 			continue
 		}

@@ -248,7 +248,9 @@ func (s *Session) ExecuteTrusted(sql string) error {
 
 // executeControl runs BEGIN or COMMIT, which SQLite may recompile.
 func (s *Session) executeControl(statement *sqlite.Statement) error {
-	s.SetLimits(sqlite.NoLimits)
+	if s.SetLimits(sqlite.NoLimits); s.HasInterpreter() { // SQLite then has no transaction.
+		return nil
+	}
 	s.host.isTrusted = true
 	err := statement.Execute()
 	s.host.isTrusted = false

@@ -287,8 +287,18 @@ func TestTransactionFailsIfAnotherMayHaveUsedItsLocks(t *testing.T) {
 		other.mustCommit()
 	}
 	for name, intervene := range map[string]func(*testNode){
-		"held":                  func(node *testNode) { node.beginReadCommitted().runSQL(lock) },
-		"used":                  useLock,
+		"held": func(node *testNode) { node.beginReadCommitted().runSQL(lock) },
+		"used": useLock,
+		"used without a write": func(node *testNode) {
+			other := node.beginReadCommitted()
+			other.runSQL(lock)
+			other.mustCommit()
+		},
+		"shared": func(node *testNode) {
+			other := node.beginReadCommitted()
+			other.runSQL("SELECT 1 FROM customer WHERE id = 1 FOR SHARE", "INSERT INTO tag VALUES ('a', 1, 0)")
+			other.mustCommit()
+		},
 		"used by a request":     func(node *testNode) { node.mustExecute("INSERT INTO invoice (customer) VALUES (1)") },
 		"used under a third":    func(node *testNode) { useLock(node); node.restartWriter() },
 		"changed under a third": func(node *testNode) { node.mustExecute("UPDATE customer SET balance = balance"); node.restartWriter() },
@@ -311,6 +321,26 @@ func TestTransactionFailsIfAnotherMayHaveUsedItsLocks(t *testing.T) {
 }
 
 // Without concurrency, applying the changed rows must equal running the statements.
+func TestTransactionFailsUnderTheNextLeaderIfThePreviousOneReleasedItsLocks(t *testing.T) {
+	t.Parallel()
+	const lock = "SELECT 1 FROM customer WHERE id = 1 FOR UPDATE"
+	for _, use := range []string{"UPDATE customer SET balance = 7 WHERE id = 1", lock} {
+		node := newTestNode(t, shopSchema)
+		disconnected, connected, other := node.beginReadCommitted(), node.beginReadCommitted(), node.beginReadCommitted()
+		disconnected.runSQL(lock)
+		connected.runSQL("SELECT 1 FROM customer WHERE id = 2 FOR UPDATE")
+		options := readCommittedOptions
+		options.ResumedLog = disconnected.ExportLog()
+		disconnected.Suspend()
+		other.runSQL(use) // It waits until the leader gives up the locks.
+		other.mustCommit()
+		node.resumeAfterLeaderChange(connected)[0].mustCommit()
+		if _, err := node.Begin(t.Context(), options); err == nil || query.GetClass(err) != query.ClassConflict {
+			t.Errorf("after %s, the resumption returned %v, expected a conflict", use, err)
+		}
+	}
+}
+
 func TestAppliedRowsEqualTheEffectOfTheirStatements(t *testing.T) {
 	t.Parallel()
 	const schema = shopSchema + `; CREATE TABLE odd ("a` + "`" + `b" REAL, rowid TEXT, twice AS (2 * late) UNIQUE ON CONFLICT REPLACE, late INTEGER, stored AS (late + 1) STORED, UNIQUE (late) ON CONFLICT REPLACE);

@@ -47,7 +47,7 @@ func (t *Transaction) isUndoExpensive() bool { return t.readCommitted.changesSch
 // prepareCopyLocked attaches the private copy, if possible in a state to which the connection can roll back.
 func (t *Transaction) prepareCopyLocked() error {
 	r := &t.readCommitted
-	if t.getSequence() < r.minSequence && (!t.hasCopy() || len(t.log.Observations) == 0 || t.hasOutdatedSchema() || t.isUndoExpensive()) {
+	if t.getSequence() < r.minSequence && (!t.hasCopy() || len(t.log.Observations) == 0 || t.canMoveWriteSet() || t.hasOutdatedSchema() || t.isUndoExpensive()) {
 		if err := t.advanceLocked(); err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func (t *Transaction) prepareCopyLocked() error {
 			return t.endLocked(err)
 		}
 	}
-	if r.isSubscribed { // A short transaction is cheaper to replay.
+	if r.isSubscribed || r.usesWriteSet { // On private pages, a short transaction is cheaper to replay.
 		r.attemptMark = t.suspended.SetMark()
 	}
 	return t.connectLocked()
@@ -134,7 +134,12 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 	startTime := timeutil.ReadMonotonicClock()
 	run.outcome, err = s.Run(statement, &environment, &connection.digester)
 	run.duration = timeutil.ReadMonotonicClock() - startTime
-	s.StopTracking()
+	if s.StopTracking(); err == nil && run.outcome.Error == nil || r.sequenceValues == nil {
+		r.sequenceValues = s.AppendSequenceValues(nil, statement)
+	}
+	if t.handleRefusalLocked() {
+		return run, errRepeat
+	}
 	reads := s.GetReads()
 	r.pages, run.hasHiddenInput = append(r.pages[:0], reads.Pages...), reads.Shape&sqlite.ShapeHasHiddenInput != 0
 	run.policy, run.conflictingRows = s.GetWaitPolicy(), slices.Clone(s.GetConflictingRows())
@@ -152,7 +157,7 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 	if err != nil || run.outcome.Error != nil {
 		return run, t.handleFailureLocked(&run, err, discardChanges)
 	}
-	r.sequenceValues, run.isWrite = s.AppendSequenceValues(nil, statement), hasEffects
+	run.isWrite = hasEffects
 	connection.digester.HashOutcome(run.outcome)
 	run.observed = writer.Observation{
 		UnixMilliseconds: environment.UnixMilliseconds, Ordinal: environment.Ordinal, Digest: connection.digester.Digest(), LastInsertID: run.outcome.LastInsertID,
@@ -232,6 +237,9 @@ func (t *Transaction) logAttemptLocked(statement *query.Statement, run *attempt)
 	}
 	if run.observed.Repetition == writer.RepeatUnderLocks {
 		run.observed.Rowids = append(t.claims.rowids.TakeLog(), r.sequenceValues...)
+	}
+	if err := t.reserveWriteSetBytes(); err != nil {
+		return t.endLocked(err)
 	}
 	if err := t.appendToLog(statement, run.observed, run.areChangesSpooled); err != nil {
 		return t.endLocked(err)

@@ -75,6 +75,9 @@ func (b *bufferedResults) handleLargeResult(rowBytes int) (err error) {
 		if !r.isConfirmed || t.getSequence() < r.minSequence || len(r.pendingIncrements) > 0 {
 			return errResultOutdated
 		}
+		if s.HasInterpreter() { // No refusal may follow a delivered row.
+			return s.Refuse()
+		}
 		b.hasDeliveredRows = true
 		return b.flush()
 	case len(b.rows)+rowBytes > query.MaxWriteResultBytes:

@@ -42,7 +42,7 @@ func (t *Transaction) addReplayCost(statement *query.Statement, observed *writer
 	if c.replayCost += entryCost + len(observed.Changes); observed.Repetition == writer.RepeatUnderLocks {
 		c.replayCost += costPerMicrosecond * int(duration.Microseconds())
 	}
-	if !c.isSubscribed && c.replayCost >= minFeedCost && statement.IsPostgres() {
+	if !c.isSubscribed && c.replayCost >= minFeedCost && !t.readCommitted.usesWriteSet && statement.IsPostgres() {
 		c.isSubscribed = true
 		t.manager.writer.RowFeed.Subscribe()
 	}

@@ -20,8 +20,12 @@
 //  3. It takes the locks, and the lock table tells whether their keys have changed since the transaction's version.
 //  4. It is logged and its result is delivered.
 //
-// If step 2 or 3 finds a change, the private copy advances to the latest version (catch_up.go) and the statement starts
+// If step 2 or 3 finds a change, the private copy advances to the latest version and the statement starts
 // again. The commit applies the logged rows, after checking that each is as the transaction found it.
+//
+// In a PostgreSQL database the private copy starts as a write set (package rowvm), which moves to the latest version before
+// each statement at no cost. From the first statement that is refused there, it consists of private pages, which reach a
+// later version by a replay or by the rows of other commits (catch_up.go).
 //
 // An increment of one row by key is logged as a statement and shares the lock of its row with other increments. It takes
 // that lock exclusively before the first later statement that reads a row.

@@ -43,7 +43,10 @@ type epoch struct {
 	// startSequence identifies the last version before the epoch. previousLeadershipID is from lockLeadershipKey, or 0.
 	startSequence, previousLeadershipID uint64
 	// hasInheritedRecord is set until the first batch has replaced that record. Only the executor accesses it.
-	hasInheritedRecord                    bool
+	hasInheritedRecord bool
+	// previousLostHolders has the lostHolders of the leader with previousLeadershipID.
+	previousLostHolders []uint64
+	lostHolders
 	tracksValues, hasReadCommittedHolders atomic.Bool
 
 	mutex       sync.Mutex
@@ -65,6 +68,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 		Epoch: started, leadershipID: rand.Uint64(), allocator: m.database.Rowids, lockOrigins: map[string]lockOrigin{},
 		wake: make(chan struct{}, 1), ceilings: map[rowid.TableID]*ceiling{}, stored: make(chan struct{}),
 	}
+	e.lossTimes = map[uint64]time.Time{}
 	previous := m.epoch.Load()
 	isRestored := previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored)
 	if isRestored {
@@ -81,7 +85,7 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 	started.BeforeSeal = e.completeBatch
 	m.epoch.Store(e)
 	go func() {
-		e.maintainCeilings()
+		e.maintainRecords(m.GetResumptionTimeout())
 		expiry.Stop()
 	}()
 }
@@ -139,7 +143,7 @@ func (e *epoch) requestStore() {
 	}
 }
 
-func (e *epoch) maintainCeilings() {
+func (e *epoch) maintainRecords(resumptionTimeout time.Duration) {
 	ticker := time.NewTicker(ceilingRetention)
 	defer ticker.Stop()
 	for {
@@ -151,6 +155,7 @@ func (e *epoch) maintainCeilings() {
 		case <-ticker.C:
 			e.removeUnusedCeilings()
 			e.removeUnusedLockOrigins()
+			e.removeLostHolders(resumptionTimeout)
 		}
 	}
 }
@@ -175,8 +180,9 @@ func (e *epoch) storeCeilings() {
 		for table, c := range e.ceilings {
 			requested[table] = c.requested
 		}
-		records := e.addLockLeadership(head.JobRecords()).WithValue(lockOriginsKey, e.encodeLockOriginsLocked())
+		records := head.JobRecords().WithValue(lockOriginsKey, e.encodeLockOriginsLocked())
 		e.mutex.Unlock()
+		records = records.WithValue(lockLeadershipKey, e.encodeLockLeadership())
 		return head.SetJobRecords(e.addRevocations(records.WithValue(ceilingsKey, encodeCeilings(requested))))
 	})
 	if runError != nil || commitError != nil {

@@ -14,26 +14,29 @@ const keptLockDuration = 250 * time.Millisecond
 
 // keptLocks holds the locks of an ended transaction, which are valid during epoch.
 type keptLocks struct {
-	owner *rowlock.Owner
-	epoch *epoch
+	owner   *rowlock.Owner
+	epoch   *epoch
+	release func()
 }
 
-// releaseLocksLocked follows the end of t. outcome is nil if it has written and committed.
+// releaseLocksLocked follows the end of t. outcome is nil if it has committed with writes or with locks at read committed.
 func (t *Transaction) releaseLocksLocked(outcome error) {
 	m, c := t.manager, &t.claims
 	switch {
 	case outcome == nil:
 		m.database.RowLocks.Release(c.owner, m.database.Store.Sequence()-1)
-	case c.epoch == nil || !c.hasExclusiveLocks || t.isEndedByOrigin || !mayResumeAfter(outcome):
+	case c.epoch == nil || !c.hasExclusiveLocks || t.isEndedByOrigin:
 		m.database.RowLocks.Release(c.owner, 0)
+	case !mayResumeAfter(outcome): // The origin may not receive that outcome.
+		t.newLockRelease()()
 	default:
-		kept := &keptLocks{c.owner, c.epoch}
+		kept := &keptLocks{c.owner, c.epoch, t.newLockRelease()}
 		if earlier, found := m.keptLocks.Swap(t.id, kept); found {
-			m.database.RowLocks.Release(earlier.(*keptLocks).owner, 0)
+			earlier.(*keptLocks).release()
 		}
 		time.AfterFunc(keptLockDuration, func() {
 			if m.keptLocks.CompareAndDelete(t.id, kept) {
-				m.database.RowLocks.Release(kept.owner, 0)
+				kept.release()
 			}
 		})
 	}
@@ -53,7 +56,7 @@ func (t *Transaction) takeKeptLocks() bool {
 	}
 	kept := value.(*keptLocks)
 	if kept.epoch != t.readCommitted.epoch {
-		t.manager.database.RowLocks.Release(kept.owner, 0)
+		kept.release()
 		return false
 	}
 	t.claims.owner = kept.owner

@@ -8,8 +8,8 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// lockLeadershipKey names the job record that holds, as a varint, the leadershipID of a leader that has granted locks at
-// read committed. Each leader replaces or removes it in its first batch. A leader that finds the ID of a transaction's
+// lockLeadershipKey names the job record that holds, as varints, the leadershipID of a leader that has granted locks at
+// read committed, and its lostHolders. Each leader replaces or removes it in its first batch. A leader that finds the ID of a transaction's
 // log there therefore knows that no other leader has committed anything since.
 const lockLeadershipKey = "lock-leadership-v1"
 
@@ -19,6 +19,9 @@ func (m *Manager) inheritLocks(e *epoch) {
 	if encoded, found := e.JobRecords.FindValue(lockLeadershipKey); found {
 		reader := codec.NewReader(encoded)
 		e.previousLeadershipID, e.hasInheritedRecord = reader.ReadUint(), true
+		for reader.Len() > 0 && reader.Err() == nil {
+			e.previousLostHolders = append(e.previousLostHolders, reader.ReadUint())
+		}
 		m.database.RowLocks.TrackValues()
 		e.tracksValues.Store(true)
 	}
@@ -33,14 +36,21 @@ func (m *Manager) trackValues(ctx context.Context, e *epoch) error {
 		return nil
 	}
 	m.database.RowLocks.TrackValues()
-	if err := m.writer.WaitForPublication(ctx); err != nil {
-		if ctx.Err() != nil {
-			return database.NewCanceledError(ctx.Err())
-		}
-		return writer.ErrStopped
+	if err := m.waitForPublication(ctx); err != nil {
+		return err
 	}
 	e.tracksValues.Store(true)
 	return nil
+}
+
+func (m *Manager) waitForPublication(ctx context.Context) error {
+	switch err := m.writer.WaitForPublication(ctx); {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return database.NewCanceledError(ctx.Err())
+	}
+	return writer.ErrStopped
 }
 
 // recordReadCommittedHolder does not wait for the record to commit. Until then a leader change fails the holders.
@@ -50,20 +60,12 @@ func (e *epoch) recordReadCommittedHolder() {
 	}
 }
 
-func (e *epoch) addLockLeadership(records database.Records) database.Records {
-	var encoded []byte
-	if e.hasReadCommittedHolders.Load() {
-		encoded = codec.AppendUint(nil, e.leadershipID)
-	}
-	return records.WithValue(lockLeadershipKey, encoded)
-}
-
 // completeBatch implements writer.Epoch.BeforeSeal.
 func (e *epoch) completeBatch(head *writer.Head) error {
 	head.SealRowFeed()
-	if e.hasInheritedRecord {
-		e.hasInheritedRecord = false
-		if err := head.SetJobRecords(e.addLockLeadership(head.JobRecords())); err != nil {
+	if lossCount := e.lossCount.Load(); e.hasInheritedRecord || lossCount != e.sealedLossCount {
+		e.hasInheritedRecord, e.sealedLossCount = false, lossCount
+		if err := head.SetJobRecords(head.JobRecords().WithValue(lockLeadershipKey, e.encodeLockLeadership())); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,8 @@ type Options struct {
 	MaxCount int
 	// IdleTimeout ends a transaction that is not used. The default is 1 minute.
 	IdleTimeout time.Duration
+	// AvoidsWriteSets makes every transaction use private pages from its start. Tests compare the two.
+	AvoidsWriteSets bool
 }
 
 // Manager tracks the open transactions and recycles their connections. It is safe for concurrent use.
@@ -32,6 +34,8 @@ type Manager struct {
 
 	// ReplayedStatementCount counts the logged statements that transactions have repeated on their private copies.
 	ReplayedStatementCount atomic.Int64
+	// PageSwitchCount counts the transactions that have replayed their logs because a statement could not use the write set.
+	PageSwitchCount atomic.Int64
 
 	database  *database.Database
 	writer    *writer.Writer

@@ -41,6 +41,7 @@ type readCommitted struct {
 	savepoints         []savepoint
 	lockCount          int
 	catchUp
+	writeSetState
 
 	// The remaining fields belong to the running statement. It must see the version with minSequence.
 	minSequence   uint64
@@ -56,7 +57,7 @@ type readCommitted struct {
 	// precedes the first such request, and is -1 until then.
 	attemptedValues     []rowlock.Request
 	statementGrantCount int
-	// sequenceValues holds what the last successful attempt has drawn. A repetition reuses it, and so leaves no gap.
+	// sequenceValues holds what the last successful attempt, or else the first, has drawn. A repetition reuses it, and so leaves no gap.
 	sequenceValues rowid.Log
 }
 
@@ -70,6 +71,7 @@ func (t *Transaction) SetReadConfirmation(confirm func(context.Context) error) {
 func (t *Transaction) startReadCommitted() error {
 	r, locks := &t.readCommitted, t.manager.database.RowLocks
 	r.isActive, r.isConfirmed = true, t.options.IsDeferred
+	r.usesWriteSet = t.options.ResumedLog == "" && !t.manager.options.AvoidsWriteSets
 	if t.options.ReadOnly {
 		return nil
 	}
@@ -121,9 +123,13 @@ func (t *Transaction) runReadCommittedLocked(statement *query.Statement, results
 	if err := t.checkEpochLocked(); err != nil {
 		return err
 	}
-	switch {
-	case isSavepointCommand(statement, &analysis):
+	if isSavepointCommand(statement, &analysis) {
 		return t.runSavepointCommandLocked(statement, &analysis, results)
+	}
+	if !canUseWriteSet(statement) {
+		t.switchToPagesLocked()
+	}
+	switch {
 	case r.changesSchema && !statement.IsPostgres():
 		return errNeedsSerializable
 	case !analysis.MayWrite || t.isUndoExpensive():
@@ -155,7 +161,10 @@ func (t *Transaction) moveToLatestLocked() error {
 
 // advanceLocked undoes the running attempt, and gives the next one the rows of the latest version.
 func (t *Transaction) advanceLocked() error {
-	if t.undoAttemptLocked(); t.tryToCatchUpLocked(t.readCommitted.statement) {
+	if t.undoAttemptLocked(); t.canMoveWriteSet() {
+		return t.moveWriteSetLocked()
+	}
+	if t.tryToCatchUpLocked(t.readCommitted.statement) {
 		return nil
 	}
 	return t.moveToLatestLocked()
@@ -170,7 +179,7 @@ func (t *Transaction) recordEntry(index int, duration time.Duration) {
 	r.lockCount += len(observed.Locks)
 	r.hasUnloggedUpgrade = r.hasUnloggedUpgrade && !dependsOnIncrements(observed.Repetition)
 	if observed.Repetition == writer.RepeatIncrement {
-		r.pendingIncrements = append(r.pendingIncrements, index)
+		r.pendingIncrements, r.hasUnlockedRows = append(r.pendingIncrements, index), true
 	}
 	t.addReplayCost(&t.log.Request.Statements[index], observed, duration)
 }
@@ -195,6 +204,7 @@ func (t *Transaction) deactivateReadCommitted() {
 		t.log.Observations[open.logIndex].IsOmitted = false
 	}
 	r.isActive, r.savepoints = false, nil
+	t.switchToPagesLocked()
 	t.unsubscribeLocked()
 }
 

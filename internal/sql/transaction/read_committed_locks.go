@@ -120,7 +120,7 @@ func isIncrementedRow(requests []rowlock.Request, index int) bool {
 
 // waitForRequestsLocked takes the locks of tables first. A short transaction retains no connection and no changed page.
 func (t *Transaction) waitForRequestsLocked(requests []rowlock.Request) (total rowlock.Grant, _ error) {
-	if t.undoAttemptLocked(); !t.readCommitted.isSubscribed {
+	if t.undoAttemptLocked(); !t.readCommitted.isSubscribed && !t.readCommitted.usesWriteSet {
 		t.discardCopyLocked()
 	}
 	t.disconnectLocked()
@@ -182,7 +182,9 @@ func (t *Transaction) upgradeIncrementsLocked() error {
 		return err
 	}
 	r.pendingIncrements, r.hasUnloggedUpgrade = r.pendingIncrements[:0], true
-	return t.followGrantLocked(grant)
+	err = t.followGrantLocked(grant)
+	r.hasUnlockedRows = false // The rows are unchanged, or the copy has been discarded or has received the changes.
+	return err
 }
 
 // sharesOtherRows reports whether increments are pending, and requests share a row that is none of theirs. If an increment
@@ -236,10 +238,12 @@ func (t *Transaction) importEntries() {
 }
 
 // restoreLocksLocked takes the locks in an imported log. It fails unless nobody can have used their keys meanwhile:
-// either this leader has kept them, or it directly follows the leader of the log and has not granted or changed them.
+// either this leader has kept them, or the leader of the log held them to its end, and this one directly follows it and
+// has not granted or changed them.
 func (t *Transaction) restoreLocksLocked(origin logOrigin, areKept bool) error {
 	r, locks := &t.readCommitted, t.manager.database.RowLocks
 	savepoints := r.savepoints
+	isInherited := r.epoch != nil && origin.leadershipID == r.epoch.previousLeadershipID && !slices.Contains(r.epoch.previousLostHolders, getHolderID(t.id))
 	for index := range t.log.Observations {
 		observed := &t.log.Observations[index]
 		if len(savepoints) > 0 && savepoints[0].logIndex == index {
@@ -248,7 +252,7 @@ func (t *Transaction) restoreLocksLocked(origin logOrigin, areKept bool) error {
 		if len(observed.Locks) == 0 || observed.IsOmitted {
 			continue
 		}
-		if !areKept && origin.leadershipID != r.epoch.previousLeadershipID {
+		if !areKept && !isInherited {
 			return errLocksLost
 		}
 		requests := observed.Locks

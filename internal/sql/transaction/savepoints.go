@@ -45,7 +45,7 @@ func (t *Transaction) runSavepointCommandLocked(statement *query.Statement, anal
 		return results.EndStatement(query.Outcome{Error: &query.Error{Class: query.ClassSQL, SQLiteCode: codeError, Message: "no such savepoint: " + name}})
 	}
 	if analysis.Verb == query.VerbRollbackTo {
-		r.pendingIncrements = r.pendingIncrements[:0] // They all follow the savepoint.
+		r.pendingIncrements, r.hasUnlockedRows = r.pendingIncrements[:0], false // They all follow the savepoint.
 	} else if err := t.upgradeIncrementsLocked(); err != nil && !errors.Is(err, errRepeat) {
 		return err
 	}

@@ -215,6 +215,9 @@ func (t *Transaction) describeLocked(statement *query.Statement) (*query.Descrip
 	}
 	t.connection.Session.SetLimits(t.connection.GetLimits())
 	description, err := t.connection.Session.DescribeStatement(statement)
+	if t.handleRefusalLocked() {
+		return t.describeLocked(statement)
+	}
 	if t.connection.Session.IsBroken() {
 		return nil, t.endLocked(err)
 	}
@@ -284,6 +287,10 @@ func (t *Transaction) commitWithoutWritesLocked() error {
 		if err := t.confirmLocked(); err != nil {
 			return t.endLocked(err)
 		}
+		if err := t.manager.publishLockUse(t.claims.ctx, t.readCommitted.epoch); err != nil {
+			return t.endLocked(err)
+		}
+		t.releaseLocksLocked(nil)
 	}
 	t.isEndedByOrigin = true
 	_ = t.endLocked(errTransactionEnded)

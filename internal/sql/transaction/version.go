@@ -122,10 +122,19 @@ func (t *Transaction) attachLocked(version *pagestore.Version, replayLocker sess
 		return err
 	}
 	connection := t.connection
-	err := connection.Attach(version)
+	attach := connection.Attach
+	if t.readCommitted.usesWriteSet {
+		attach = connection.AttachWithWriteSet
+	}
+	version.Retain()
+	defer version.Release()
+	err := attach(version)
 	t.manager.connections.finishOpening(connection) // The replay may take any time.
 	if err == nil {
-		err = t.replayLogLocked(replayLocker)
+		if err = t.replayLogLocked(replayLocker); t.handleRefusalLocked() {
+			version.Retain()
+			return t.attachLocked(version, replayLocker)
+		}
 	}
 	if err != nil {
 		t.discardCopyLocked()
