@@ -33,3 +33,6 @@ The longest write stall of 20 to 60 simulated seeds, in ms, with a second fault 
 
 A leader whose writer waits for a slow disk hands over after 0.8 to 1.3 s, and one with blocked appends after 0.7 s. With two clusters on three cores and a disk that other programs saturated,
 one round of a slow and a hung disk still stalled for over 2 s: the handover took 1.4 s, and the successor had not answered 0.6 s later. One cluster on those cores passed 79 such rounds with a limit of 1.3 s.
+
+The timeout is 16 times as long once five leaders in a row have resigned, each within about 10 s of the last, because their cause is then probably shared. A schedule of only these faults reached that
+after eight resignations in 76 s, and failed the limit. The ordinary schedule has such a fault in one round of six.

@@ -84,6 +84,8 @@ type Member struct {
 	suspicion time.Duration
 	// isFar says that QuorumPath alone makes it slow.
 	isFar bool
+	// isCongested says that LastingQueueDelay alone does.
+	isCongested bool
 }
 
 // Assessment is one process's comparison of the members. It is immutable once published.
@@ -210,6 +212,7 @@ func (a *Assessment) computeDelays(quorumSize int) {
 		medianDelay := findMedianOf(others, func(voter *Member) time.Duration { return voter.Delay })
 		medianPath := findMedianOf(others, func(voter *Member) time.Duration { return voter.QuorumPath })
 		member.isFar = isClearlyFarther(member.Delay, member.QuorumPath, medianDelay, medianPath)
+		member.isCongested = isClearlyWorse(member.LastingQueueDelay, medianDelay)
 		if member.IsCold && (a.Leader == nil || !a.Leader.IsCold) {
 			member.SlowCause = CauseCold
 		} else if member.isFar || isClearlyWorse(member.Delay, medianDelay) {

@@ -35,7 +35,7 @@ type clientState struct {
 func (s *clientState) observe(now time.Duration, member *Member) {
 	// A learner is slow because it catches up, which says nothing about the voter that it becomes.
 	isSlow := member.SlowCause != "" && member.SlowCause != CauseCold && member.IsVoter
-	if s.isSlow = s.slowness.observe(isSlow, member.isFar, confirmationTime); s.isSlow {
+	if s.isSlow = s.slowness.observe(isSlow, member.isFar || member.isCongested, confirmationTime); s.isSlow {
 		s.slowAt = now
 	}
 }

@@ -32,10 +32,10 @@ const (
 // evidence measures for how much longer a condition has held than not, up to a limit.
 type evidence struct{ excess time.Duration }
 
-// observe adds one Interval and reports whether the condition holds and has reached limit. A minimum of
-// the measurements has already held for a whole window, so a condition that rests on one counts double.
-func (e *evidence) observe(holds, isByMinimum bool, limit time.Duration) bool {
-	if holds && isByMinimum {
+// observe adds one Interval and reports whether the condition holds and has reached limit. A condition that rests on a
+// minimum or a lasting mean has already held for most of a window, so isLasting makes it count double.
+func (e *evidence) observe(holds, isLasting bool, limit time.Duration) bool {
+	if holds && isLasting {
 		e.excess = min(e.excess+2*Interval, limit)
 	} else if holds {
 		e.excess = min(e.excess+Interval, limit)
@@ -131,7 +131,8 @@ func (p *leaderPolicy) selectTargets(now time.Duration, a *Assessment) (targets 
 		faster, withFasterDisk = slices.Concat(withFasterDisk, faster), nil
 	}
 	isFar := slices.ContainsFunc(faster, leader.isFartherLeader)
-	isSlow := term.slowness.observe(isFar || len(faster) > 0 && now-term.startedAt >= settlingTime, isFar, p.computeConfirmationTime(followers))
+	isWorse := isFar || len(faster) > 0 && now-term.startedAt >= settlingTime
+	isSlow := term.slowness.observe(isWorse, isFar || leader.isCongested, p.computeConfirmationTime(followers))
 	isMisplaced := term.preference.observe(len(preferred) > 0, false, confirmationTime)
 	switch {
 	case now < term.retryAt:

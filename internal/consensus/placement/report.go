@@ -13,6 +13,8 @@ import (
 type Conditions struct {
 	// QueueDelay is the root mean square of the time for which a client's request waits for a processor.
 	QueueDelay time.Duration
+	// LastingQueueDelay is Window.ComputeLastingMean of that time.
+	LastingQueueDelay time.Duration
 	// DiskWait is the mean time for which a request finds the database waiting for its disk.
 	DiskWait time.Duration
 	// DiskProbeTime is the time of one step of a recent disk probe, or 0. A leader that has one asks
@@ -66,6 +68,7 @@ func (r *Report) findLink(peer membership.Incarnation) *Link {
 func (r *Report) listDurations() []*time.Duration {
 	return []*time.Duration{
 		&r.QueueDelay, &r.DiskWait, &r.DiskProbeTime, &r.ClientReadP99, &r.ClientWriteP99, &r.SyncTime, &r.ApplyLag, &r.HandoverAge,
+		&r.LastingQueueDelay,
 	}
 }
 

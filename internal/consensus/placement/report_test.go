@@ -13,7 +13,7 @@ func newExampleReport() *Report {
 	const unit = time.Microsecond
 	return &Report{
 		Conditions: Conditions{
-			QueueDelay: unit, DiskWait: 2 * unit, DiskProbeTime: 3 * unit, ClientReadP99: 4 * unit, ClientWriteP99: 5 * unit,
+			QueueDelay: unit, LastingQueueDelay: 21 * unit, DiskWait: 2 * unit, DiskProbeTime: 3 * unit, ClientReadP99: 4 * unit, ClientWriteP99: 5 * unit,
 			UtilizationPercent: 6, ProcessorCount: 7, CannotLead: true, IsCold: true, IsInPreferredZone: true, HasRunningJob: true,
 		},
 		SyncTime: 8 * unit, ApplyLag: 9 * unit, LogBytesPerSecond: 19, FutileCount: 20, HandoverCount: 10, HandoverAge: 11 * unit, IsSuspended: true,

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -45,6 +46,16 @@ func (w *Window) sumBuckets() (total windowBucket) {
 func (w *Window) ComputeMean() time.Duration {
 	total := w.sumBuckets()
 	return time.Duration(total.sum / max(total.count, 1))
+}
+
+// ComputeLastingMean returns the mean that three quarters of the intervals have reached. A single pause does not raise it.
+func (w *Window) ComputeLastingMean() time.Duration {
+	var means [windowLength]float64
+	for offset, bucket := range w.buckets {
+		means[offset] = bucket.sum / max(bucket.count, 1)
+	}
+	slices.Sort(means[:])
+	return time.Duration(means[windowLength/4])
 }
 
 // ComputeRootMeanSquare weighs rare long samples more than the mean does, as a high percentile would.

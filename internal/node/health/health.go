@@ -5,6 +5,7 @@ package health
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -67,7 +68,13 @@ func (s *Service) Run(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	s.processorTime, s.intervalEnd = timeutil.GetProcessCPUTime(), timeutil.ReadMonotonicClock()
-	for sampleCount, dueTime := 1, s.intervalEnd+sampleInterval; timeutil.Sleep(ctx, sampleInterval); sampleCount++ {
+	for sampleCount := 1; ; sampleCount++ {
+		// A fixed delay would lock to the period of a processor quota, and always end while the process may run.
+		delay := sampleInterval/2 + rand.N(sampleInterval)
+		dueTime := timeutil.ReadMonotonicClock() + delay
+		if !timeutil.Sleep(ctx, delay) {
+			return
+		}
 		s.sampleQueueDelay(dueTime)
 		s.disk.addSample(s.config.IsWaitingForDisk())
 		if sampleCount%samplesPerInterval == 0 {
@@ -80,7 +87,6 @@ func (s *Service) Run(ctx context.Context) {
 			}
 			s.logVerdicts(assessment)
 		}
-		dueTime = timeutil.ReadMonotonicClock() + sampleInterval
 	}
 }
 
@@ -106,7 +112,8 @@ func (s *Service) endInterval() placement.Conditions {
 	slot := s.intervalCount % clientHistoryLength
 	reads, writes := s.config.Traffic.SumClientCalls()
 	conditions := placement.Conditions{
-		QueueDelay: s.queueDelays.ComputeRootMeanSquare(), DiskWait: s.disk.waits.ComputeMean(), DiskProbeTime: s.disk.getProbeTime(),
+		QueueDelay: s.queueDelays.ComputeRootMeanSquare(), LastingQueueDelay: s.queueDelays.ComputeLastingMean(),
+		DiskWait: s.disk.waits.ComputeMean(), DiskProbeTime: s.disk.getProbeTime(),
 		ClientReadP99: findP99(reads.Subtract(s.clientReads[slot])), ClientWriteP99: findP99(writes.Subtract(s.clientWrites[slot])),
 		UtilizationPercent: uint64(100 * s.processorTimes.ComputeMean() / s.elapsedTime.ComputeMean()), ProcessorCount: uint64(processorCount),
 		CannotLead: !s.config.CanLead(), IsInPreferredZone: s.config.IsInPreferredZone, HasRunningJob: s.config.HasRunningJob(),
