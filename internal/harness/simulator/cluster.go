@@ -22,6 +22,8 @@ type cluster struct {
 	checkpointRate, forcedCompactionRate float64
 	// hasMemorySnapshot says that a continuity token was restored along with its disk.
 	hasMemorySnapshot bool
+	// exchangesCounters makes every process send health messages.
+	exchangesCounters bool
 	// quorumReadRate is the share of the processes that use quorum reads.
 	quorumReadRate float64
 	commandCount   uint64

@@ -16,6 +16,8 @@ const (
 	// stablePeriod exceeds the election and replacement timeouts, so it exposes a loop of either.
 	stablePeriod = 1200 * time.Millisecond
 	pollInterval = 100 * time.Millisecond
+	// One seed in counterSeedInterval has health messages, and so the pair counters and the policy for slow members.
+	counterSeedInterval = 4
 )
 
 // randomRun is one seed: a phase of random faults under load, a phase of required recovery, and a
@@ -53,6 +55,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 			}
 		})
 	}
+	run.exchangesCounters = seed%counterSeedInterval == counterSeedInterval-2
 	run.runFaultPhase()
 	run.runRecoveryPhase()
 	if s.violation == nil && !run.budget.isExceeded {

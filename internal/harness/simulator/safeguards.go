@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/consensus/identity"
+	"quorate/internal/consensus/placement"
 	"quorate/internal/consensus/raft"
 )
 
@@ -15,6 +16,9 @@ func (p *process) configureSafeguards() error {
 	p.replica.SetLogAge(p.host.cluster.logAge)
 	if p.host.cluster.usesTimelines {
 		p.replica.EnableTimelines()
+	}
+	if p.host.cluster.exchangesCounters {
+		p.replica.Placement.SetConditions(placement.Conditions{})
 	}
 	fence, err := p.store.ReadFence()
 	if fence != nil {
