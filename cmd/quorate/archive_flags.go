@@ -102,7 +102,7 @@ func (f *readArchiveFlags) selectHistory(command *cobra.Command, target archive.
 	if err != nil {
 		return archive.Coverage{}, err
 	}
-	return archive.SelectHistory(coverages, target)
+	return archive.SelectHistory(command.Context(), coverages, target)
 }
 
 // timeFlag is a pflag.Value for an RFC 3339 time.

@@ -3,14 +3,10 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"quorate/api"
 	"quorate/internal/consensus/membership"
@@ -73,10 +69,10 @@ func (a *archiveManager) openArchiver() error {
 		new(archiver.Backlog).Open(a.config.DataDirectory, archiver.LogBase{}) // This deletes the file of an earlier process.
 		return nil
 	}
-	a.archiver = archiver.New(a.config.Archive, archiveSource{a}, a.config.Logger)
+	options := a.config.Archive
+	options.ReadClock = a.machine.GetClock().Now
+	a.archiver = archiver.New(options, archiveSource{a}, a.config.Logger)
 	a.archiver.Backlog.Open(a.config.DataDirectory, getLogBase(a.identity.Restored))
-	progressName := fmt.Sprintf("%016x.archive-progress-1", xxh3.HashString(a.config.ClusterName+"/"+string(a.self.NodeID)))
-	a.archiver.Progress.Open(filepath.Join(a.config.RuntimeDirectory, progressName), a.Incarnation())
 	a.loadUsedArchiveRoot()
 	a.machine.RetainLogFrom(1)
 	if a.identity.Restored.LastIndex > 0 {
@@ -152,9 +148,10 @@ func (a *archiveManager) runArchiver(ctx context.Context) {
 }
 
 func (a *archiveManager) archiveTerm(ctx context.Context, state *replicator.State) {
+	a.machine.WaitForClockQuorum(ctx)
 	leadership := archiver.Leadership{
 		ClusterName: a.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: a.self.Incarnation().String(), Term: uint64(state.Term),
-		DiscardedClusterIDs: a.config.DiscardedClusterIDs,
+		Timeline: archive.Timeline(state.LatestView.GetTimeline()), DiscardedClusterIDs: a.config.DiscardedClusterIDs,
 	}
 	for _, replacedID := range state.CommittedView.ReplacedIDs {
 		leadership.FencedClusterIDs = append(leadership.FencedClusterIDs, replacedID.String())
@@ -164,7 +161,7 @@ func (a *archiveManager) archiveTerm(ctx context.Context, state *replicator.Stat
 		leadership.RestoredIndex = uint64(a.identity.Restored.LastIndex)
 	}
 	if a.identity.Restored.LastIndex == 0 && a.machine.HasAppliedOnlyChangesets() {
-		leadership.EmptyAt = a.startTime
+		leadership.EmptyAt = a.machine.GetClock().Now().Add(-time.Since(a.startTime))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
@@ -201,7 +198,7 @@ func (a *archiveManager) listRecoveries() (recoveries map[string]archive.Entry, 
 func (a *archiveManager) flushArchive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, archiveFlushTimeout)
 	defer cancel()
-	for stopTime := time.Now(); a.archiver != nil && a.IsLeader() && a.archiver.GetStatus().CompleteUntil.Before(stopTime); {
+	for stopTime := a.machine.GetClock().Now(); a.archiver != nil && a.IsLeader() && a.archiver.GetStatus().CompleteUntil.Before(stopTime); {
 		if !timeutil.Sleep(ctx, 10*time.Millisecond) {
 			a.config.Logger.Warn("stopping before the archive is complete", "lag_seconds", a.archiver.GetStatus().LagSeconds)
 			return
@@ -230,9 +227,6 @@ func (a *archiveManager) followArchive(reported *api.Archive) {
 	}
 	a.machine.RetainLogFrom(reported.ArchivedIndex)
 	a.backlogProgress.hasReport.Store(true)
-	if err := a.archiver.Progress.StoreStatus(a.archiver.GetStatus()); err != nil {
-		a.config.Logger.Warn("storing the progress of the archive failed", "error", err)
-	}
 }
 
 // FlushArchive is archiveManager.flushArchive.

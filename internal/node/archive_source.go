@@ -43,6 +43,20 @@ func (s archiveSource) ConfirmCommit(ctx context.Context, term uint64) (uint64, 
 	return uint64(state.Commit), nil
 }
 
+func (s archiveSource) CanCommitCursors() bool { return s.manager.UsesRelease060() }
+
+func (s archiveSource) CommitCursor(ctx context.Context, term uint64, cursor archive.Cursor) error {
+	if err := s.manager.machine.CommitArchiveCursor(ctx, raft.Term(term), cursor); err != nil {
+		return err
+	}
+	if state := s.manager.replicator.GetLogState(); state.Term != raft.Term(term) { // Only a later leader replaces an entry.
+		return replicator.ErrNotServing
+	}
+	return nil
+}
+
+func (s archiveSource) ListCursors() archive.Cursors { return s.manager.machine.ListArchiveCursors() }
+
 func (s archiveSource) ListIncarnations() []string {
 	incarnations := []string{s.manager.self.Incarnation().String()}
 	for _, member := range s.manager.replicator.State().CommittedView.Members {

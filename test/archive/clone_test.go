@@ -42,7 +42,7 @@ func TestCloneAndOriginalKeepSeparateHistoriesAndBothReportIt(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount      int
 		includesMemory bool
-	}{{3, false}, {1, true}} {
+	}{{3, false}, {1, false}, {1, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			original := startFixture(t, test.nodeCount, selectDirectory(t.TempDir()))

@@ -53,3 +53,19 @@ func TestChangeOfTheArchiveURLLeavesNoGap(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeOfTheArchiveURLDuringAPowerFailureLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	previous := t.TempDir()
+	f := startFixture(t, 3, selectDirectory(previous))
+	f.executeSQL(createNotes)
+	f.waitForArchive()
+	f.executeSQL("INSERT INTO notes VALUES ('second')")
+	f.powerOffNodes()
+	duringFailure := formatNow()
+	f.environment = []string{selectDirectory(t.TempDir())}
+	f.startCluster()
+	f.executeSQL("DELETE FROM notes")
+	f.waitForArchive()
+	f.expectRestoredText(selectNotes, "first,second", "--time", duringFailure, "--previous-archive-url", "file://"+previous)
+}

@@ -1,5 +1,3 @@
-// Package archiver copies the committed log and periodic checkpoints of the leader to an archive. It only
-// reads what the node has already stored, so no write ever waits for the archive.
 package archiver
 
 import (
@@ -39,7 +37,7 @@ type Options struct {
 	BytesPerSecond int64
 	// LiftedFenceIDs names the clusters that no longer count as successors.
 	LiftedFenceIDs []string
-	// ReadClock returns the wall time that the archive records. It defaults to time.Now.
+	// ReadClock returns the time of the cluster, which the archive records. It defaults to time.Now.
 	ReadClock func() time.Time
 }
 
@@ -56,6 +54,12 @@ type Source interface {
 	ConfirmCommit(ctx context.Context, term uint64) (index uint64, err error)
 	// ReadEntries returns at least one, and about maxBytes, of the committed entries from firstIndex to lastIndex.
 	ReadEntries(ctx context.Context, firstIndex, lastIndex uint64, maxBytes int) ([]archive.Entry, error)
+	// CanCommitCursors reports whether the cluster version allows CommitCursor. No leader of an earlier release can follow then.
+	CanCommitCursors() bool
+	// CommitCursor appends cursor to the log, and returns once ListCursors has it. It fails unless the node still leads term.
+	CommitCursor(ctx context.Context, term uint64, cursor archive.Cursor) error
+	// ListCursors returns the cursors of the applied log.
+	ListCursors() archive.Cursors
 	// ListIncarnations returns the incarnations of the members, including this node's.
 	ListIncarnations() []string
 	// CountJobs returns the numbers of long operations that have started and ended.
@@ -70,6 +74,7 @@ type Leadership struct {
 	// Incarnation is that of this process.
 	Incarnation string
 	Term        uint64
+	Timeline    archive.Timeline
 	// EmptyAt, if not zero, is a time at which the node had no log. Its entry 1 then follows an empty database.
 	EmptyAt time.Time
 	// RestoredIndex is the last index that a standalone node had at its start. After a graceful stop, the archive of the
@@ -88,17 +93,13 @@ type Leadership struct {
 
 // Archiver is safe for concurrent use.
 type Archiver struct {
-	Backlog  Backlog
-	Progress ProgressFile
+	Backlog Backlog
 
 	options Options
 	source  Source
 	logger  *slog.Logger
 	// abandonedHistory has entries of another cluster.
 	abandonedHistory atomic.Pointer[archive.HistoryID]
-	// lastSentEntry, which has no data, ends the last upload. A store can complete an upload that it reported as
-	// failed. Only the session in progress uses it.
-	lastSentEntry archive.Entry
 	// silentSince is the time of the first of the consecutive attempts that ended with ErrMemberSilent, or
 	// zero. Only the session in progress uses it.
 	silentSince time.Time
@@ -121,11 +122,11 @@ func New(options Options, source Source, logger *slog.Logger) *Archiver {
 func (a *Archiver) GetStatus() api.Archive {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	status, since := a.status, a.status.CompleteUntil
-	if since.IsZero() {
-		since = a.unknownSince
+	status, lag := a.status, time.Since(a.unknownSince)
+	if !status.CompleteUntil.IsZero() {
+		lag = a.options.ReadClock().Sub(status.CompleteUntil)
 	}
-	status.LagSeconds = max(time.Since(since).Seconds(), 0)
+	status.LagSeconds = max(lag.Seconds(), 0)
 	return status
 }
 

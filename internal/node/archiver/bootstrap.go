@@ -50,16 +50,13 @@ func FindBootstrapVeto(ctx context.Context, options Options, clusterName string,
 	return Veto{Reason: describeLostClusters(lastWritten)}
 }
 
-// findLastWritten returns the history that ends last, and those that were written at the same time as it.
-// A history that another continues is earlier, whatever the clock of its writer said.
+// findLastWritten returns the histories after whose end no other began, and those that were written at the same time as one of them.
 func findLastWritten(all []*archive.History) []*archive.History {
-	histories := slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool { return slices.ContainsFunc(all, history.IsContinuedBy) })
-	if len(histories) == 0 {
-		return nil
-	}
-	last := slices.MaxFunc(histories, func(first, second *archive.History) int { return first.Head.EndTime.Compare(second.Head.EndTime) })
+	last := slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool {
+		return slices.ContainsFunc(all[slices.Index(all, history)+1:], history.HasEndedBefore)
+	})
 	return slices.DeleteFunc(slices.Clone(all), func(history *archive.History) bool {
-		return history != last && !history.IsConcurrentWith(last)
+		return !slices.Contains(last, history) && !slices.ContainsFunc(last, history.IsConcurrentWith)
 	})
 }
 

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,13 +34,23 @@ func (s *session) putBridges(ctx context.Context) error {
 // putBridgeFromOtherArchive starts the bridge at the last entry that the cluster has archived, if this archive lacks
 // that entry, as after a change of --archive-url. A restore compares it with the end of the other archive.
 func (s *session) putBridgeFromOtherArchive(ctx context.Context) error {
-	archivedIndex := cmp.Or(s.GetStatus().ArchivedIndex, s.Progress.inherited.ArchivedIndex, s.leadership.RestoredIndex)
-	if s.head.LastCheckpoint > 0 || archivedIndex == 0 || slices.ContainsFunc(s.listedHistories, func(history *archive.History) bool {
-		return history.ID != s.history.ID && history.Head.LastIndex >= archivedIndex
+	ends := s.listOtherArchiveEnds()
+	if s.head.LastCheckpoint > 0 || len(ends) == 0 || slices.ContainsFunc(s.listedHistories, func(history *archive.History) bool {
+		return history.ID != s.history.ID && history.Head.LastIndex >= ends[0]
 	}) {
 		return nil
 	}
-	return s.putBridgeEntries(ctx, s.history, archivedIndex-1, s.head.StartIndex)
+	for _, endIndex := range ends { // The members retain the log from the true end, or from an earlier one.
+		if endIndex > s.head.StartIndex {
+			break
+		}
+		if _, err := s.source.ReadEntries(ctx, endIndex, endIndex, maxSegmentBytes); err == nil {
+			return s.putBridgeEntries(ctx, s.history, endIndex-1, s.head.StartIndex)
+		} else if !s.isEntryLost(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // putBridge stores in history the entries from the end of predecessor to startIndex, or those that an interrupted

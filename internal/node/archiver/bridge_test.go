@@ -50,7 +50,7 @@ func TestLaterHistoryCompletesInterruptedBridges(t *testing.T) {
 			coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
 			require.NoError(t, err)
 			for index := range f.source.commitIndex + 1 {
-				if _, err := archive.SelectHistory(coverages, archive.Target{Index: index}); err != nil {
+				if _, err := archive.SelectHistory(t.Context(), coverages, archive.Target{Index: index}); err != nil {
 					t.Errorf("failingIndexes %v: %v", failingIndexes, err)
 					break
 				}
@@ -71,7 +71,7 @@ func TestHistoryContinuesAPredecessorWhoseClockWasAhead(t *testing.T) {
 	coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
 	require.NoError(t, err)
 	for _, index := range []uint64{0, 15, 25} {
-		_, err := archive.SelectHistory(coverages, archive.Target{Index: index})
+		_, err := archive.SelectHistory(t.Context(), coverages, archive.Target{Index: index})
 		require.NoError(t, err)
 	}
 }
@@ -109,7 +109,7 @@ func TestFirstHeadEndsBeforeAWriteThatItLacks(t *testing.T) {
 	require.NoError(t, current.openHistory(t.Context()))
 	coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
 	require.NoError(t, err)
-	if coverage, err := archive.SelectHistory(coverages, archive.Target{Time: source.writeTime.Add(2 * time.Millisecond)}); err == nil {
+	if coverage, err := archive.SelectHistory(t.Context(), coverages, archive.Target{Time: source.writeTime.Add(2 * time.Millisecond)}); err == nil {
 		t.Fatalf("%s, but lacks a write that was acknowledged at %s", coverage, archive.FormatTime(source.writeTime))
 	}
 }

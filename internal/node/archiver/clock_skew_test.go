@@ -15,17 +15,18 @@ func TestContinuedHistoryIsEarlierEvenIfItsClockWasAhead(t *testing.T) {
 	head.EndTime = time.Now().Add(time.Hour)
 	require.NoError(t, f.history.PutHead(t.Context(), head))
 	f.advanceCommit(t, 20)
-	require.NoError(t, f.newSession("4567").openHistory(t.Context()))
+	successor := f.newSession("4567")
+	require.NoError(t, successor.openHistory(t.Context()))
 	check := RollbackCheck{Options: f.options, ClusterID: "ab"}
 	if end, err := check.ReadEnd(t.Context()); err != nil || end.Index != 20 {
 		t.Errorf("end = %+v with error %v, expected index 20", end, err)
 	}
 	coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
 	require.NoError(t, err)
-	if coverage, err := archive.SelectHistory(coverages, archive.Target{Time: time.Now().Add(time.Minute)}); err == nil {
+	if coverage, err := archive.SelectHistory(t.Context(), coverages, archive.Target{Time: time.Now().Add(time.Minute)}); err == nil {
 		t.Errorf("%s is selected for a time after the start of its successor", coverage.ID)
 	}
-	_, err = archive.SelectHistory(coverages, archive.Target{Time: head.StartTime.Add(time.Second)})
+	_, err = archive.SelectHistory(t.Context(), coverages, archive.Target{Time: head.StartTime.Add(time.Second)})
 	require.NoError(t, err)
 }
 
@@ -38,11 +39,13 @@ func TestRetentionCountsNoJumpOfTheClock(t *testing.T) {
 		leadAt := func(elapsed time.Duration) uint64 {
 			now, state := startTime.Add(elapsed), maintenance{session: f.newSession(testIncarnation)}
 			number++
+			f.source.commitIndex++
+			checkpoint := archive.NewCheckpoint(number, pagestore.Description{Index: f.source.commitIndex}, now)
 			require.NoError(t, state.openHistory(t.Context()))
 			require.NoError(t, state.shipLog(t.Context(), now))
-			require.NoError(t, state.history.PutCheckpoint(t.Context(), archive.NewCheckpoint(number, pagestore.Description{}, now)))
+			require.NoError(t, state.history.PutCheckpoint(t.Context(), checkpoint))
 			require.NoError(t, state.loadCheckpoints(t.Context()))
-			require.NoError(t, state.deleteExpired(t.Context(), now))
+			require.NoError(t, state.deleteExpired(t.Context()))
 			return state.head.FirstCheckpoint
 		}
 		for _, elapsed := range []time.Duration{5 * time.Minute, clockOffset, clockOffset - time.Minute, 10 * time.Minute} {
@@ -76,25 +79,23 @@ func TestColdStartWithAnUnsetClockKeepsThePredecessor(t *testing.T) {
 	unsetTime, target := now.Add(-1000*time.Hour), archive.Target{Time: head.StartTime.Add(time.Second)}
 	head.EndTime = now.Add(-time.Second)
 	require.NoError(t, f.history.PutHead(t.Context(), head))
-	successor, err := f.options.Archive.CreateHistory(t.Context(), archive.HistoryID{ClusterID: "ab", Generation: 2}, archive.Head{
-		Predecessor: f.history.ID.String(), StartTime: head.EndTime, EndTime: unsetTime, StartIndex: testArchivedIndex, LastIndex: testArchivedIndex,
-	}, []string{testIncarnation})
-	require.NoError(t, err)
-	require.NoError(t, successor.PutCheckpoint(t.Context(), archive.NewCheckpoint(1, pagestore.Description{Index: testArchivedIndex}, unsetTime)))
-	state := maintenance{session: f.newSession(testIncarnation)}
+	f.advanceCommit(t, 20)
+	f.options.ReadClock = func() time.Time { return unsetTime }
+	state := maintenance{session: f.newSession("4567")}
 	require.NoError(t, state.openHistory(t.Context()))
+	require.NoError(t, state.history.PutCheckpoint(t.Context(), archive.NewCheckpoint(1, pagestore.Description{Index: 20}, unsetTime)))
+	require.NoError(t, state.shipLog(t.Context(), unsetTime))
 	require.NoError(t, state.shipLog(t.Context(), now))
 	require.NoError(t, state.loadCheckpoints(t.Context()))
-	state.timeJumps = nil // The predecessor must also outlast the loss of that record.
-	require.NoError(t, state.deleteExpired(t.Context(), now))
+	require.NoError(t, state.deleteExpired(t.Context()))
 	coverages, err := f.options.Archive.ListCoverage(t.Context(), "")
 	require.NoError(t, err)
-	coverage, err := archive.SelectHistory(coverages, target)
+	coverage, err := archive.SelectHistory(t.Context(), coverages, target)
 	require.NoError(t, err)
 	if coverage.ID != f.history.ID {
 		t.Fatalf("selected history = %s, expected %s", coverage.ID, f.history.ID)
 	}
-	if _, err := archive.SelectHistory(coverages[1:], target); err == nil {
+	if _, err := archive.SelectHistory(t.Context(), coverages[1:], target); err == nil {
 		t.Error("the successor covers a time before its start")
 	}
 }

@@ -81,7 +81,7 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 		return err
 	}
 	s.logger.Warn("the archived history cannot be continued, so a new one begins", "history", own.ID.String(), "reason", err)
-	if errors.Is(err, errDiverged) || !isPrefix && !s.hasUploadedEntry(own, last) {
+	if errors.Is(err, errDiverged) || !isPrefix && !s.hasUploadedIndex(own, last.Index) {
 		return s.beginBranch(ctx, nil)
 	}
 	next := own.ID
@@ -94,8 +94,11 @@ func (s *session) openHistory(ctx context.Context) (err error) {
 // continueHistory makes the session extend history, which ends at lastIndex, and repair its known damage.
 func (s *session) continueHistory(ctx context.Context, history *archive.History, lastIndex uint64) (err error) {
 	s.history, s.head = history, history.Head
+	if err := cmp.Or(s.loadPeriods(ctx), s.detectClockStep(ctx)); err != nil {
+		return err
+	}
 	s.head.LastIndex = lastIndex
-	if s.timeJumps, err = history.ReadTimeJumps(ctx); err != nil {
+	if err := s.commitCursor(ctx, 0, lastIndex); err != nil {
 		return err
 	}
 	if err := s.putBridges(ctx); err != nil {
@@ -141,45 +144,13 @@ func isDiscontinuity(err error) bool {
 	return errors.Is(err, errDiverged) || errors.Is(err, errIncomparable)
 }
 
-// hasUploadedEntry reports whether this incarnation, or a leader that it followed, stored last in history. The
-// evidence is in the host's memory, so a rollback to before the upload removes it.
-func (s *session) hasUploadedEntry(history *archive.History, last archive.Entry) bool {
-	status := s.GetStatus()
-	isLastSent := last.Index == s.lastSentEntry.Index && last.Matches(s.lastSentEntry)
-	return history.HeadError == nil && (s.Progress.covers(history.ID.String(), last.Index) ||
-		status.History == history.ID.String() && (last.Index <= status.ArchivedIndex || isLastSent))
-}
-
-// findOwnHistory returns the newest of histories that this very cluster wrote, or nil. An equal log does not
-// prove that, because a clone has it too. The evidence must be absent from every disk image: the name that an
-// earlier leader reported to this process, or the process's incarnation among the history's members.
-func (s *session) findOwnHistory(ctx context.Context, histories []*archive.History) (*archive.History, error) {
-	reportedName := s.GetStatus().History
-	reported := slices.IndexFunc(histories, func(history *archive.History) bool { return history.ID.String() == reportedName })
-	for position, history := range slices.Backward(histories) {
-		if reported >= 0 && history.ID.Branch != histories[reported].ID.Branch { // A clone with the hosts' memory has the same members.
-			continue
-		}
-		if s.isAbandoned(history) {
-			return nil, nil
-		}
-		// Release 0.3.0 used the incarnation of a standalone node as its branch.
-		if position == reported || history.ID.Branch == s.leadership.Incarnation {
-			return history, nil
-		}
-		if isMember, err := history.HasMember(ctx, s.leadership.Incarnation); isMember || err != nil {
-			return history, err
-		}
-	}
-	return nil, nil
-}
-
 // beginBranch begins a history under a name that no copy of the cluster uses. Its predecessor is the newest
 // of candidates that the log extends.
 func (s *session) beginBranch(ctx context.Context, candidates []*archive.History) error {
 	id := archive.HistoryID{ClusterID: s.leadership.ClusterID, Branch: fmt.Sprintf("%016x", rand.Uint64()), Generation: 1}
 	for _, candidate := range slices.Backward(candidates) {
-		if _, err := s.verifyPrefix(ctx, candidate); err == nil && !s.isAbandoned(candidate) {
+		last, err := s.verifyPrefix(ctx, candidate)
+		if isPrefix := err == nil || errors.Is(err, errIncomparable) && s.hasUploadedIndex(candidate, last.Index); isPrefix && !s.isAbandoned(candidate) {
 			return s.beginHistory(ctx, id, candidate.ID.String())
 		} else if err != nil && !isDiscontinuity(err) {
 			return err
@@ -199,7 +170,7 @@ func (s *session) verifyPrefix(ctx context.Context, history *archive.History) (a
 	switch {
 	case s.isEntryLost(err) || errors.Is(err, archive.ErrDamaged):
 		return last, fmt.Errorf("%w: %w", errIncomparable, err)
-	case err == nil && last.Term == 0 && last.Index > 0 && history.Head.LastCheckpoint > 0 && !s.hasUploadedEntry(history, last):
+	case err == nil && last.Term == 0 && last.Index > 0 && history.Head.LastCheckpoint > 0 && !s.hasUploadedIndex(history, last.Index):
 		return last, fmt.Errorf("%w: history %s has a checkpoint and no entry", errIncomparable, history.ID)
 	}
 	return last, err
@@ -259,19 +230,28 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 		endTime = s.initial.EndTime
 	}
 	s.head = archive.Head{
-		ClusterName: s.leadership.ClusterName, Predecessor: predecessor, StartTime: s.chooseStartTime(endTime, predecessor),
+		ClusterName: s.leadership.ClusterName, Predecessor: predecessor, StartTime: endTime,
 		StartIndex: s.initial.StartIndex, EndTime: endTime, LastIndex: s.initial.StartIndex,
 	}
 	if err := s.putReplacedClusters(ctx, id); err != nil {
 		return err
 	}
-	s.storedMembers = s.source.ListIncarnations()
+	if err := s.putOrigin(ctx, id, predecessor); err != nil {
+		return err
+	}
+	s.storedMembers = s.listMembers()
 	s.history, err = s.options.Archive.CreateHistory(ctx, id, s.head, s.storedMembers)
 	if err != nil {
 		return err
 	}
+	if err := s.loadPeriods(ctx); err != nil {
+		return err
+	}
 	s.logger.Info("began a history in the archive", "history", id.String(), "index", s.head.StartIndex)
-	s.updateStatus(func(status *api.Archive) { status.History = id.String() }) // Otherwise findOwnHistory keeps to the previous branch.
+	s.updateStatus(func(status *api.Archive) { status.History = id.String() }) // Otherwise findReportedHistory keeps to the previous branch.
+	if err := s.commitCursor(ctx, 0, s.head.StartIndex); err != nil {
+		return err
+	}
 	if err := s.putStartEntry(ctx); err != nil {
 		return err
 	}
@@ -282,15 +262,25 @@ func (s *session) beginHistory(ctx context.Context, id archive.HistoryID, predec
 	return nil
 }
 
-// chooseStartTime returns now, or a time just after predecessor if the clock of its writer was ahead.
-func (s *session) chooseStartTime(now time.Time, predecessor string) time.Time {
-	times := []time.Time{now}
-	for _, history := range s.listedHistories {
-		if history.ID.String() == predecessor {
-			times = append(times, history.Head.StartTime.Add(time.Millisecond), history.Head.EndTime)
+// putOrigin records the facts that order history id among the others.
+func (s *session) putOrigin(ctx context.Context, id archive.HistoryID, predecessor string) error {
+	origin := archive.Origin{Timeline: s.leadership.Timeline, HasTimeline: s.source.CanCommitCursors()}
+	if count := len(s.listedHistories); count > 0 {
+		lag, err := s.options.Archive.MeasureClockLag(ctx, id, s.options.ReadClock)
+		if err != nil {
+			return err
+		}
+		// Only the store's clock can say until when the writes that this log may lack were acknowledged.
+		if last := s.listedHistories[count-1].ID; lag.Min > 0 && (last.String() != predecessor || last.ClusterID != id.ClusterID) {
+			origin.ClockLag = lag.Max
+		}
+		if offset := slices.IndexFunc(s.listedHistories, func(history *archive.History) bool { return history.ID.String() == predecessor }); offset >= 0 {
+			if origin.FollowsStep, err = s.listedHistories[offset].HasClockStepped(ctx, lag); err != nil {
+				return err
+			}
 		}
 	}
-	return slices.MaxFunc(times, time.Time.Compare)
+	return s.options.Archive.PutOrigin(ctx, id, origin, s.listedHistories)
 }
 
 // putStartEntry stores the fingerprint of the entry at StartIndex, so that even an idle history has one to compare.

@@ -4,9 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"quorate/api"
 	"quorate/internal/harness/require"
@@ -27,6 +28,17 @@ type compactedSource struct {
 	store      *pagestore.Store
 	firstIndex uint64
 	readError  error
+	// isUpgrading says that a member runs release 0.5.0.
+	isUpgrading bool
+	cursors     archive.Cursors
+}
+
+func (s *compactedSource) CanCommitCursors() bool       { return !s.isUpgrading }
+func (s *compactedSource) ListCursors() archive.Cursors { return s.cursors }
+
+func (s *compactedSource) CommitCursor(_ context.Context, _ uint64, cursor archive.Cursor) error {
+	s.cursors = s.cursors.WithCursor(cursor, 0)
+	return nil
 }
 
 func (s *compactedSource) ReadEntries(ctx context.Context, firstIndex, lastIndex uint64, maxBytes int) ([]archive.Entry, error) {
@@ -61,16 +73,24 @@ func newHistoryFixture(t *testing.T) *historyFixture {
 	head := archive.Head{StartTime: startTime, EndTime: startTime, LastIndex: testArchivedIndex, FirstCheckpoint: 1, LastCheckpoint: 1}
 	f.history, err = f.options.Archive.CreateHistory(t.Context(), archive.HistoryID{ClusterID: "ab", Generation: 1}, head, []string{testIncarnation})
 	require.NoError(t, err)
+	f.setCursor(testArchivedIndex)
 	require.NoError(t, f.history.PutCheckpoint(t.Context(), archive.NewCheckpoint(1, pagestore.Description{}, startTime)))
 	require.NoError(t, f.history.PutSegment(t.Context(), buildEntries(1, testArchivedIndex, 1), &archive.ChangeMeter{}, false))
 	return f
 }
 
-// newSession returns the session of a process that has just started.
+// setCursor makes the log know that the history has the entries up to index.
+func (f *historyFixture) setCursor(index uint64) {
+	f.source.cursors = archive.Cursors{{HistoryKey: f.history.GetKey(), ArchivedIndex: index, ClaimedIndex: index}}
+}
+
+// newSession returns the session of a process that has just started. Any other than testIncarnation follows a cold start.
 func (f *historyFixture) newSession(incarnation string) *session {
-	return &session{
-		Archiver: New(f.options, f.source, slog.New(slog.DiscardHandler)), leadership: Leadership{ClusterID: "ab", Incarnation: incarnation},
+	leadership := Leadership{ClusterID: "ab", Incarnation: incarnation}
+	if incarnation != testIncarnation {
+		leadership.Timeline = archive.Timeline{ID: xxh3.HashString(incarnation), StartIndex: f.source.commitIndex}
 	}
+	return &session{Archiver: New(f.options, f.source, slog.New(slog.DiscardHandler)), leadership: leadership}
 }
 
 func TestHistoryAfterAnOutageDependsOnTheRemainingEntries(t *testing.T) {
@@ -78,24 +98,31 @@ func TestHistoryAfterAnOutageDependsOnTheRemainingEntries(t *testing.T) {
 		firstIndex, knownIndex uint64
 		incarnation            string
 		isContinued            bool
-		expectedPredecessor    string
+		// The second predecessor is that during an upgrade, when only the processes know the archived index.
+		expectedPredecessors [2]string
 	}{
-		"every entry remains":             {testArchivedIndex, testArchivedIndex, testIncarnation, true, ""},
-		"last archived entry compacted":   {testArchivedIndex + 5, testArchivedIndex, testIncarnation, false, "ab-1"},
-		"compacted under new incarnation": {testArchivedIndex + 5, testArchivedIndex, "4567", false, ""},
-		"rollback with the host's memory": {testArchivedIndex + 5, testArchivedIndex - 1, testIncarnation, false, ""},
+		"every entry remains":             {testArchivedIndex, testArchivedIndex, testIncarnation, true, [2]string{}},
+		"cold start":                      {testArchivedIndex, testArchivedIndex, "4567", false, [2]string{"ab-1", "ab-1"}},
+		"last archived entry compacted":   {testArchivedIndex + 5, testArchivedIndex, testIncarnation, false, [2]string{"ab-1", "ab-1"}},
+		"compacted before a cold start":   {testArchivedIndex + 5, testArchivedIndex, "4567", false, [2]string{"ab-1", ""}},
+		"rollback of the disks":           {testArchivedIndex + 5, testArchivedIndex - 1, "4567", false, [2]string{}},
+		"rollback with the host's memory": {testArchivedIndex + 5, testArchivedIndex - 1, testIncarnation, false, [2]string{}},
 	} {
-		f := newHistoryFixture(t)
-		f.source.firstIndex = test.firstIndex
-		progressPath := filepath.Join(t.TempDir(), "progress")
-		var previous ProgressFile
-		previous.Open(progressPath, testIncarnation)
-		require.NoError(t, previous.StoreStatus(api.Archive{History: "ab-1", ArchivedIndex: test.knownIndex}))
-		current := f.newSession(test.incarnation)
-		current.Progress.Open(progressPath, test.incarnation)
-		require.NoError(t, current.openHistory(t.Context()))
-		if (current.history.ID == f.history.ID) != test.isContinued || current.head.Predecessor != test.expectedPredecessor {
-			t.Errorf("%s: history %s has predecessor %q, expected %+v", name, current.history.ID, current.head.Predecessor, test)
+		for offset, isUpgrading := range []bool{false, true} {
+			f := newHistoryFixture(t)
+			f.source.firstIndex, f.source.isUpgrading = test.firstIndex, isUpgrading
+			f.setCursor(test.knownIndex)
+			current := f.newSession(test.incarnation)
+			if isUpgrading {
+				f.source.cursors = nil
+			}
+			if isUpgrading && test.incarnation == testIncarnation {
+				current.AdoptStatus(api.Archive{History: "ab-1", ArchivedIndex: test.knownIndex})
+			}
+			require.NoError(t, current.openHistory(t.Context()))
+			if (current.history.ID == f.history.ID) != test.isContinued || current.head.Predecessor != test.expectedPredecessors[offset] {
+				t.Errorf("%s, isUpgrading %t: history %s has predecessor %q, expected %+v", name, isUpgrading, current.history.ID, current.head.Predecessor, test)
+			}
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (m *maintenance) runRound(ctx context.Context) error {
 	if err := m.writeCheckpointIfDue(ctx); err != nil {
 		return fmt.Errorf("write a checkpoint: %w", err)
 	}
-	if err := m.deleteExpired(ctx, m.options.ReadClock()); err != nil {
+	if err := m.deleteExpired(ctx); err != nil {
 		return fmt.Errorf("delete expired objects: %w", err)
 	}
 	m.maintenanceError.Store(nil)
@@ -126,13 +126,15 @@ func (m *maintenance) findOldestBaseIndex(ctx context.Context) uint64 {
 }
 
 // deleteExpired keeps the newest checkpoint from before the retention period, and everything after it.
-func (m *maintenance) deleteExpired(ctx context.Context, now time.Time) error {
-	cutoff, kept := m.computeRetentionCutoff(now), m.checkpoints
+func (m *maintenance) deleteExpired(ctx context.Context) error {
+	cutoff, err := m.findRetentionCutoff(ctx)
+	if err != nil {
+		return err
+	}
+	kept := m.checkpoints
 	for offset, name := range m.checkpoints {
-		if name.EndTime.Before(cutoff) {
+		if cutoff.Follows(name) {
 			kept = m.checkpoints[offset:]
-		} else if !name.EndTime.After(now) { // A checkpoint from a clock that was ahead expires with the next one.
-			break
 		}
 	}
 	if len(kept) == 0 {
@@ -147,17 +149,17 @@ func (m *maintenance) deleteExpired(ctx context.Context, now time.Time) error {
 		if err := m.history.DeleteBefore(ctx, kept); err != nil {
 			return err
 		}
+		m.dropPeriodsBefore(kept[0].EndIndex)
 	}
-	return m.deleteExpiredHistories(ctx, cutoff, now)
-}
-
-// deleteExpiredHistories deletes the predecessors of this history once it spans the whole retention period.
-// It keeps every other history, which may hold the last copy of writes that this cluster does not have.
-func (m *maintenance) deleteExpiredHistories(ctx context.Context, cutoff, now time.Time) error {
-	// The start time follows the end of the predecessor even if the first checkpoint has the time of an unset clock.
-	if startTime := m.getHead().StartTime; m.checkpoints[0].EndTime.After(cutoff) || startTime.After(cutoff) && !startTime.After(now) {
+	if !cutoff.Follows(kept[0]) {
 		return nil
 	}
+	return m.deletePredecessors(ctx)
+}
+
+// deletePredecessors runs once this history spans the whole retention period. It keeps every other history, which may hold the
+// last copy of writes that this cluster does not have.
+func (m *maintenance) deletePredecessors(ctx context.Context) error {
 	histories, err := m.options.Archive.ListHistories(ctx)
 	if err != nil {
 		return err

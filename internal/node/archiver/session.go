@@ -3,7 +3,6 @@ package archiver
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,10 @@ type session struct {
 	meter   archive.ChangeMeter
 	// endedJobCount is that of the previous upload.
 	endedJobCount uint64
+	// previousUploadStart has a monotonic reading. It is zero until the session has stored a head.
+	previousUploadStart time.Time
+	// followsClockStep says that the clock is ahead of the one that wrote the head, until the session has stored its own.
+	followsClockStep bool
 	// maintenanceError is the last failure of a checkpoint or of retention, or nil.
 	maintenanceError atomic.Pointer[error]
 	// conflictError is set while the archive holds a history that conflicts with this one.
@@ -42,9 +45,10 @@ type session struct {
 	// storedMembers holds the incarnations that this session last stored in the history.
 	storedMembers []string
 
-	headMutex sync.Mutex // Guards head and timeJumps, and orders their uploads.
+	headMutex sync.Mutex // Guards head and periods, and orders their uploads.
 	head      archive.Head
-	timeJumps archive.TimeJumps
+	// periods is nil until the cluster version allows cursors, because a leader of an earlier release would not extend it.
+	periods *archive.PeriodTable
 }
 
 // run always returns an error.
@@ -77,31 +81,27 @@ func (s *session) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// shipLog stores every write that was acknowledged before startTime, which has passed.
+// shipLog stores every write that was acknowledged before startTime, which has just passed.
 func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
+	uploadStart := time.Now()
 	commitIndex, err := s.source.ConfirmCommit(ctx, s.leadership.Term)
 	if err != nil {
 		return err
 	}
-	if members := s.source.ListIncarnations(); !slices.Equal(members, s.storedMembers) {
-		if err := s.history.PutMembers(ctx, members); err != nil {
-			return err
-		}
-		s.storedMembers = members
+	if err := cmp.Or(s.putMembers(ctx), s.loadPeriods(ctx)); err != nil {
+		return err
+	}
+	lastIndex := s.getHead().LastIndex
+	if err := s.commitCursor(ctx, lastIndex, lastIndex); err != nil { // The cluster version may have just risen.
+		return err
 	}
 	startedJobCount, endedJobCount := s.source.CountJobs()
 	hasJob := startedJobCount > s.endedJobCount
 	s.endedJobCount = endedJobCount
 	var logBytes uint64
-	lastIndex := s.getHead().LastIndex
 	for lastIndex < commitIndex {
-		entries, err := s.claimEntries(ctx, lastIndex+1, commitIndex)
+		entries, err := s.putSegment(ctx, lastIndex, commitIndex, hasJob)
 		if err != nil {
-			return err
-		}
-		s.lastSentEntry = entries[len(entries)-1]
-		s.lastSentEntry.Data = nil
-		if err := s.history.PutSegment(ctx, entries, &s.meter, hasJob); err != nil {
 			return err
 		}
 		for _, entry := range entries {
@@ -110,13 +110,30 @@ func (s *session) shipLog(ctx context.Context, startTime time.Time) error {
 		lastIndex = entries[len(entries)-1].Index
 		s.updateStatus(func(status *api.Archive) { status.ArchivedIndex = lastIndex })
 	}
-	if err := s.recordTimeJump(ctx, startTime); err != nil {
+	if err := s.putPeriods(ctx, lastIndex, startTime); err != nil {
 		return err
 	}
+	s.previousUploadStart, s.followsClockStep = uploadStart, false
 	return s.updateHead(ctx, func(head *archive.Head) {
 		head.LastIndex, head.EndTime = lastIndex, startTime
 		head.RecentLogBytes += logBytes
 	})
+}
+
+// putSegment stores the segment after lastIndex, and returns its entries.
+func (s *session) putSegment(ctx context.Context, lastIndex, commitIndex uint64, hasJob bool) ([]archive.Entry, error) {
+	entries, err := s.claimEntries(ctx, lastIndex+1, commitIndex)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.commitCursor(ctx, lastIndex, entries[len(entries)-1].Index); err != nil {
+		return nil, err
+	}
+	if err := s.history.PutSegment(ctx, entries, &s.meter, hasJob); err != nil {
+		return nil, err
+	}
+	s.observeEntries(entries)
+	return entries, nil
 }
 
 func (s *session) getHead() archive.Head {

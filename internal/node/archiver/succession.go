@@ -79,7 +79,7 @@ func replacesCluster(ctx context.Context, candidate *archive.History, histories 
 	related := selectCluster(histories, candidate.ID.ClusterID)
 	return !slices.ContainsFunc(own, func(history *archive.History) bool {
 		// A cluster that has ever run beside this one is a copy.
-		return history.HeadError != nil || !history.Head.EndTime.Before(candidate.Head.StartTime) ||
+		return history.HeadError != nil || !history.HasEndedBefore(candidate) ||
 			slices.ContainsFunc(related, history.IsConcurrentWith)
 	}), nil
 }

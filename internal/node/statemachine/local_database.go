@@ -59,6 +59,8 @@ func (d *localDatabase) RecordEntry(entry raft.Entry, header changeset.Header, v
 		return err
 	case entry.Kind == raft.EntryView:
 		return d.recordView(entry.Data)
+	case entry.Kind == raft.EntryNoOp:
+		return d.recordAnnotation(entry)
 	case entry.Kind == raft.EntryCommand && !header.IsFinal: // The parts of a large change must not accumulate in memory.
 		return d.applier.Flush()
 	case header.IsVerification:

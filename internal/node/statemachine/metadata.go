@@ -9,6 +9,7 @@ import (
 	"quorate/internal/consensus/raft"
 	"quorate/internal/platform/codec"
 	"quorate/internal/sql/database"
+	"quorate/internal/storage/archive"
 	"quorate/internal/storage/changeset"
 	"quorate/internal/storage/pagestore"
 )
@@ -16,8 +17,9 @@ import (
 // The metadata of a database version is this number, the term of the last applied entry, the view in
 // effect there, which carries the cluster ID, the number of changesets, the cluster version and the
 // recent history. Format 1 ends after the view. Format 3 has the indexRuns before the history, and is
-// written only if there are any, because release 0.4.0 cannot read it.
-const metadataFormatWithoutRuns, metadataFormatVersion = 2, 3
+// written only if there are any, because release 0.4.0 cannot read it. Format 4 has the archive's cursors
+// after the indexRuns, and is written only if there are any, which needs cluster version 6.
+const metadataFormatWithoutRuns, metadataFormatWithoutCursors, metadataFormatVersion = 2, 3, 4
 
 // position is the state of the log at which a version of the database is current.
 type position struct {
@@ -27,12 +29,15 @@ type position struct {
 	clusterVersion uint64           // The newest format of those changesets.
 	history        database.Records // The membership changes that the records may lack.
 	indexRuns      indexRuns
+	archiveCursors archive.Cursors
 }
 
 func (p *position) appendMetadata(buffer []byte) []byte {
 	format := uint64(metadataFormatVersion)
-	if len(p.indexRuns.encoded) == 0 {
+	if len(p.archiveCursors) == 0 && len(p.indexRuns.encoded) == 0 {
 		format = metadataFormatWithoutRuns
+	} else if len(p.archiveCursors) == 0 {
+		format = metadataFormatWithoutCursors
 	}
 	buffer = codec.AppendUint(buffer, format)
 	buffer = codec.AppendUint(buffer, uint64(p.Term))
@@ -40,6 +45,9 @@ func (p *position) appendMetadata(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, p.version), p.clusterVersion)
 	if format > metadataFormatWithoutRuns {
 		buffer = codec.AppendBytes(buffer, p.indexRuns.encoded)
+	}
+	if format > metadataFormatWithoutCursors {
+		buffer = p.archiveCursors.AppendTo(buffer)
 	}
 	return p.history.AppendTo(buffer)
 }
@@ -59,6 +67,9 @@ func decodePosition(description pagestore.Description) (decoded position, err er
 	}
 	if format > metadataFormatWithoutRuns {
 		decoded.indexRuns.encoded = slices.Clip(reader.ReadBytes())
+	}
+	if format > metadataFormatWithoutCursors {
+		decoded.archiveCursors = archive.ReadCursors(&reader)
 	}
 	if err := errors.Join(reader.Err(), changeset.CheckFormat(max(decoded.clusterVersion, changeset.FirstFormat))); err != nil {
 		return decoded, err

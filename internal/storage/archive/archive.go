@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -35,6 +36,8 @@ func newMissingObjectError(name string) error { return newDamageError("object %s
 type Archive struct {
 	store objectstore.Store
 	key   []byte
+	// origins caches the Origin of each history, which never changes, by the history's key.
+	origins sync.Map
 }
 
 // New returns the archive in store. Its objects are encrypted unless key, which must be random, is empty.

@@ -10,6 +10,8 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/platform/codec"
+	"quorate/internal/storage/objectstore"
+	"quorate/internal/storage/pagestore"
 )
 
 func TestEveryRetainedStateIsRestoredFromFuzzyCheckpoints(t *testing.T) {
@@ -158,33 +160,46 @@ func TestEncryptedObjectNeedsItsKeyAndName(t *testing.T) {
 }
 
 func TestHistoryIsSelectedOnlyIfNoOtherCouldHoldTheTarget(t *testing.T) {
-	newCoverage := func(clusterID string, firstIndex, lastIndex, startTime, endTime uint64) Coverage {
-		head := Head{StartIndex: firstIndex, StartTime: getTime(startTime), EndTime: getTime(endTime)}
-		return Coverage{
-			History:     &History{ID: HistoryID{ClusterID: clusterID, Generation: startTime}, Head: head},
-			Checkpoints: []CheckpointName{{1, firstIndex, getTime(startTime)}}, LastIndex: lastIndex,
-		}
+	type history struct {
+		clusterID, predecessor                    string
+		firstIndex, lastIndex, startTime, endTime uint64
 	}
-	successor, clone := newCoverage("aa", 150, 200, 20, 30), newCoverage("aa", 50, 60, 4, 30)
-	successor.Head.Predecessor, clone.Head.Predecessor = "aa-1", "aa-1"
+	successor, clone := history{"aa", "aa-1", 150, 200, 20, 30}, history{"aa", "aa-1", 50, 60, 4, 30}
 	const refused = -1
 	for name, test := range map[string]struct {
-		second   Coverage
+		second   history
 		target   Target
 		expected int
 	}{
 		"successor after a gap":       {successor, Target{}, 1},
 		"clone beside its original":   {clone, Target{}, refused},
 		"time in the gap":             {successor, Target{Time: getTime(15)}, refused},
-		"successor after a rollback":  {newCoverage("aa", 101, 160, 20, 30), Target{}, refused},
-		"empty replacement":           {newCoverage("bb", 0, 2, 20, 30), Target{}, refused},
-		"time before the replacement": {newCoverage("bb", 0, 2, 20, 30), Target{Time: getTime(5)}, 0},
-		"time in a concurrent fork":   {newCoverage("bb", 50, 60, 4, 30), Target{Time: getTime(5)}, refused},
-		"time after a concurrent end": {newCoverage("bb", 50, 60, 4, 30), Target{Time: getTime(11)}, refused},
-		"index in both":               {newCoverage("bb", 50, 60, 20, 30), Target{Index: 55}, refused},
+		"successor after a rollback":  {history{"aa", "", 101, 160, 20, 30}, Target{}, refused},
+		"empty replacement":           {history{"bb", "", 0, 2, 20, 30}, Target{}, refused},
+		"time before the replacement": {history{"bb", "", 0, 2, 20, 30}, Target{Time: getTime(5)}, 0},
+		"time in a concurrent fork":   {history{"bb", "", 50, 60, 4, 30}, Target{Time: getTime(5)}, refused},
+		"time after a concurrent end": {history{"bb", "", 50, 60, 4, 30}, Target{Time: getTime(11)}, refused},
+		"index in both":               {history{"bb", "", 50, 60, 20, 30}, Target{Index: 55}, refused},
 	} {
-		coverages := []Coverage{newCoverage("aa", 0, 100, 1, 10), test.second}
-		selected, err := SelectHistory(coverages, test.target)
+		store, err := objectstore.Open("file://" + t.TempDir())
+		require.NoError(t, err)
+		source := New(store, nil)
+		for _, stored := range []history{{"aa", "", 0, 100, 1, 10}, test.second} {
+			created, err := source.CreateHistory(t.Context(), HistoryID{ClusterID: stored.clusterID, Generation: stored.startTime}, Head{
+				Predecessor: stored.predecessor, StartIndex: stored.firstIndex, LastIndex: stored.lastIndex,
+				StartTime: getTime(stored.startTime), EndTime: getTime(stored.endTime),
+			}, nil)
+			require.NoError(t, err)
+			require.NoError(t, created.PutCheckpoint(t.Context(), NewCheckpoint(1, pagestore.Description{Index: stored.firstIndex}, getTime(stored.startTime))))
+			entries := make([]Entry, stored.lastIndex-stored.firstIndex)
+			for offset := range entries {
+				entries[offset].Index = stored.firstIndex + 1 + uint64(offset)
+			}
+			require.NoError(t, created.PutSegment(t.Context(), entries, new(ChangeMeter), false))
+		}
+		coverages, err := source.ListCoverage(t.Context(), "")
+		require.NoError(t, err)
+		selected, err := SelectHistory(t.Context(), coverages, test.target)
 		if (err != nil) != (test.expected == refused) || err == nil && selected.ID != coverages[test.expected].ID {
 			t.Errorf("%s: selected %v with error %v, expected position %d", name, selected.History, err, test.expected)
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 )
 
 // bridgeDirectory holds a history's bridge: the entries after the end of its predecessor, up to its own
@@ -40,7 +39,7 @@ func (c *Coverage) linkPredecessor(ctx context.Context, earlier []Coverage) (err
 		if hasWholeLog && predecessor.LastIndex <= c.Head.StartIndex && c.isReachableFrom(predecessor) {
 			c.predecessor = &predecessor
 		}
-		err = cmp.Or(c.loadRecoveries(ctx), c.loadEarliestTime(ctx, predecessor.History))
+		err = c.loadRecoveries(ctx)
 	}
 	if err != nil || !hasWholeLog || c.HeadError != nil || c.predecessor != nil {
 		return err
@@ -54,26 +53,28 @@ func (c Coverage) isReachableFrom(other Coverage) bool {
 	return isRestorable && len(c.findGaps(c.bridge, other.LastIndex, c.Head.StartIndex)) == 0
 }
 
-// isBridged reports whether target follows the end of a linked predecessor.
-func (c Coverage) isBridged(target Target) bool {
-	return c.predecessor != nil && (target.isLatest() || c.predecessor.endsBefore(target))
+// isBridged reports whether index follows the end of a linked predecessor.
+func (c Coverage) isBridged(index uint64) bool {
+	return c.predecessor != nil && index > c.predecessor.LastIndex
 }
 
-// skipsHistory reports whether other was written between the predecessor of c and a time that only the bridge covers. After a
-// rollback, other holds writes that the bridge lacks, and nothing says when they were lost.
-func (c Coverage) skipsHistory(other *History, target Target) bool {
-	return !target.Time.IsZero() && c.isBridged(target) && !target.Time.After(c.Head.StartTime) && other != c.History &&
-		other.Head.EndTime.After(c.predecessor.Head.EndTime) && target.Time.After(other.Head.StartTime)
+// descendsFrom reports whether ancestor is c or one of its linked predecessors.
+func (c Coverage) descendsFrom(ancestor *History) bool {
+	return c.History == ancestor || c.predecessor != nil && c.predecessor.descendsFrom(ancestor)
 }
 
-func (c Coverage) endsBefore(target Target) bool {
-	return target.Index > c.LastIndex || target.Time.Truncate(time.Millisecond).After(c.Head.EndTime)
+// findOwner returns c, or the linked predecessor that ends at index or later if c has no checkpoint for it.
+func (c Coverage) findOwner(index uint64) Coverage {
+	if len(c.listUsableCheckpoints(index)) == 0 && c.predecessor != nil && !c.isBridged(index) {
+		return c.predecessor.findOwner(index)
+	}
+	return c
 }
 
-// findCheckpointSource returns c, or the linked predecessor whose checkpoints a restore of target starts from.
-func (c Coverage) findCheckpointSource(target Target) Coverage {
-	if len(c.listUsableCheckpoints(target)) == 0 && c.isBridged(target) {
-		return c.predecessor.findCheckpointSource(target)
+// findCheckpointSource returns c, or the linked predecessor whose checkpoints a restore of index starts from.
+func (c Coverage) findCheckpointSource(index uint64) Coverage {
+	if len(c.listUsableCheckpoints(index)) == 0 && c.isBridged(index) {
+		return c.predecessor.findCheckpointSource(index)
 	}
 	return c
 }

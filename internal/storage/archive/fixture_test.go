@@ -180,7 +180,7 @@ func (f *fixture) getCoverage() Coverage {
 // restoreState fails the test if a restore succeeds with another state than that after expectedIndex.
 func (f *fixture) restoreState(target Target, expectedIndex uint64) error {
 	f.Helper()
-	coverage, err := SelectHistory([]Coverage{f.getCoverage()}, target)
+	coverage, err := SelectHistory(f.Context(), []Coverage{f.getCoverage()}, target)
 	if err != nil {
 		return err
 	}

@@ -67,6 +67,7 @@ type History struct {
 	// Head is as ListHistories read it. It is zero if HeadError, which wraps ErrDamaged, is set.
 	Head      Head
 	HeadError error
+	Origin    Origin
 
 	archive *Archive
 	// headNames holds the stored heads that are known, oldest first.
@@ -77,16 +78,21 @@ func (h *History) joinName(elements ...string) string {
 	return path.Join(h.ID.String(), path.Join(elements...))
 }
 
-// CreateHistory stores the members and the head of a new history.
+// CreateHistory stores the head of a new history. It first passes incarnations, if there are any, to PutMembers.
 func (a *Archive) CreateHistory(ctx context.Context, id HistoryID, head Head, incarnations []string) (*History, error) {
 	history := &History{ID: id, Head: head, archive: a}
-	if err := history.PutMembers(ctx, incarnations); err != nil {
+	if len(incarnations) > 0 {
+		if err := history.PutMembers(ctx, incarnations); err != nil {
+			return nil, err
+		}
+	}
+	if err := history.loadOrigin(ctx); err != nil {
 		return nil, err
 	}
 	return history, history.PutHead(ctx, head)
 }
 
-// ListHistories returns the histories in the order of their start times.
+// ListHistories returns the histories in the order in which they began.
 func (a *Archive) ListHistories(ctx context.Context) ([]*History, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -101,10 +107,12 @@ func (a *Archive) ListHistories(ctx context.Context) ([]*History, error) {
 		}
 		return nil
 	})
-	slices.SortStableFunc(histories, func(first, second *History) int {
-		return cmp.Or(first.Head.StartTime.Compare(second.Head.StartTime), cmp.Compare(first.ID.Generation, second.ID.Generation))
-	})
+	sortHistories(histories)
 	return histories, err
+}
+
+func compareStarts(first, second *History) int {
+	return cmp.Or(first.Head.StartTime.Compare(second.Head.StartTime), cmp.Compare(first.ID.Generation, second.ID.Generation))
 }
 
 // loadHistory returns nil for a foreign name or an empty directory.
@@ -116,13 +124,15 @@ func (a *Archive) loadHistory(ctx context.Context, name string) (*History, error
 	generation, _ := strconv.ParseUint(match[3], 10, 64) // The pattern admits only valid numbers.
 	history := &History{ID: HistoryID{ClusterID: match[1], Branch: match[2], Generation: generation}, archive: a}
 	err := history.loadHead(ctx)
-	if !errors.Is(err, ErrDamaged) {
+	if err == nil {
+		return history, history.loadOrigin(ctx)
+	} else if !errors.Is(err, ErrDamaged) {
 		return history, err
 	}
 	history.HeadError = err
 	for _, directory := range []string{checkpointDirectory, logDirectory} {
 		if names, err := a.listObjects(ctx, history.joinName(directory), ""); err != nil || len(names) > 0 {
-			return history, err
+			return history, cmp.Or(err, history.loadOrigin(ctx))
 		}
 	}
 	return nil, nil

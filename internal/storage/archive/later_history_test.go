@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,18 +30,20 @@ func TestRestoreRefusesAnOutdatedHistory(t *testing.T) {
 			require.NoError(t, later.PutSegment(t.Context(), f.entries[len(f.entries)-1:], new(ChangeMeter), false))
 		}
 		restoreHistory := func(prefix string, target Target) error {
-			coverages, err := listCoverage(t.Context(), prefix, archives...)
-			require.NoError(t, err)
-			destination := f.openStore()
-			defer destination.Close()
-			_, err = coverages[0].Restore(t.Context(), target, destination, ignoreProgress)
+			_, err := f.restoreFromArchives(prefix, target, archives...)
 			return err
 		}
+		if err := restoreHistory("", Target{Time: getTime(4)}); !strings.Contains(fmt.Sprint(err), "disagree") {
+			t.Errorf("isOtherArchive = %t: error = %v, expected a refusal", isOtherArchive, err)
+		}
+		slices.Reverse(archives) // The outdated one becomes --archive-url.
+		if digest, err := f.restoreFromArchives("", Target{}, archives...); err == nil && digest != f.digests[3] || isOtherArchive && !strings.Contains(fmt.Sprint(err), "disagree") {
+			t.Errorf("isOtherArchive = %t: error = %v, expected the latest state or a refusal", isOtherArchive, err)
+		}
+		slices.Reverse(archives)
 		for _, target := range []Target{{}, {Time: getTime(4)}} {
-			if err := restoreHistory("", target); err == nil || !strings.Contains(err.Error(), "disagree") {
-				t.Errorf("isOtherArchive = %t, %s: error = %v, expected a refusal", isOtherArchive, target, err)
-			}
-			require.NoError(t, restoreHistory(f.history.ID.String(), target))
+			_, err := f.restoreFromArchives(f.history.ID.String(), target, f.history.archive)
+			require.NoError(t, err)
 		}
 		require.NoError(t, restoreHistory("", Target{Time: getTime(3)}))
 		require.NoError(t, restoreHistory("", Target{Index: 1}))
@@ -49,16 +52,34 @@ func TestRestoreRefusesAnOutdatedHistory(t *testing.T) {
 
 func TestRecoveryTimeBeforeEarlierEventsIsIgnored(t *testing.T) {
 	for _, times := range [][2]time.Time{{getTime(1), getTime(5)}, {getTime(5), getTime(1)}} {
-		replay := logReplay{lastChangeIndex: 5, position: Position{Index: 5, LastChangeTime: times[0]}, coverage: Coverage{
+		state := stateRange{lowIndex: 5, highIndex: 5, lastChangeTime: times[0], source: &timeIndex{Coverage: Coverage{
 			History: &History{Head: Head{StartTime: getTime(20)}}, Recoveries: []Recovery{{5, getTime(2)}},
 			predecessor: &Coverage{History: &History{Head: Head{EndTime: times[1]}}},
-		}}
-		if replay.target.Time = getTime(10); replay.checkRecoveries() == nil {
+		}}}
+		if state.checkLosses(t.Context(), getTime(10)) == nil {
 			t.Errorf("times = %v: a target before the start of the history is accepted", times)
 		}
-		replay.target.Time = getTime(21)
-		require.NoError(t, replay.checkRecoveries())
+		require.NoError(t, state.checkLosses(t.Context(), getTime(21)))
 	}
+}
+
+// restoreFromArchives returns the digest of target. Of two archives, the first is the previous one.
+func (f *fixture) restoreFromArchives(prefix string, target Target, archives ...*Archive) (digest uint64, err error) {
+	var selected Coverage
+	if len(archives) == 2 {
+		selected, err = archives[1].SelectHistoryWithPrevious(f.Context(), archives[0], prefix, target)
+	} else {
+		coverages, listError := archives[0].ListCoverage(f.Context(), prefix)
+		require.NoError(f, listError)
+		selected, err = SelectHistory(f.Context(), coverages, target)
+	}
+	if err != nil {
+		return 0, err
+	}
+	destination := f.openStore()
+	defer destination.Close()
+	_, err = selected.Restore(f.Context(), target, destination, ignoreProgress)
+	return f.digestStore(destination), err
 }
 
 // putSuccessor stores a history that continues predecessor, and holds the entries of f after it, one in each segment.
@@ -91,16 +112,12 @@ func newEndedFixture(t *testing.T, endTime time.Time) *fixture {
 	return f
 }
 
-// expectClockRefusal restores targetTime from the first history in archives.
+// expectClockRefusal expects the state at the end of the first history unless isExpected is set.
 func (f *fixture) expectClockRefusal(isExpected bool, targetTime time.Time, archives ...*Archive) {
 	f.Helper()
-	coverages, err := listCoverage(f.Context(), "", archives...)
-	require.NoError(f, err)
-	destination := f.openStore()
-	defer destination.Close()
-	_, err = coverages[0].Restore(f.Context(), Target{Time: targetTime}, destination, ignoreProgress)
+	digest, err := f.restoreFromArchives("", Target{Time: targetTime}, archives...)
 	isRefused := err != nil && strings.Contains(err.Error(), "disagree")
-	isRestored := err == nil && f.digestStore(destination) == f.digests[f.head.LastIndex]
+	isRestored := err == nil && digest == f.digests[f.head.LastIndex]
 	if isExpected && !isRefused || !isExpected && !isRestored {
 		f.Errorf("%s in %d archives: error = %v, expected a refusal: %t", FormatTime(targetTime), len(archives), err, isExpected)
 	}
@@ -159,17 +176,4 @@ func TestRestoreExaminesEverySuccessor(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestKnownBugSlowClockShortensTheRefusedPeriodOfARecovery(t *testing.T) {
-	// The recovery ran at getTime(15) on a clock that showed getTime(8). It lost a write from getTime(9).
-	replay := logReplay{target: Target{Time: getTime(10)}, lastChangeIndex: 5, position: Position{Index: 5, LastChangeTime: getTime(5)}, coverage: Coverage{
-		History: &History{Head: Head{StartTime: getTime(9)}}, Recoveries: []Recovery{{5, getTime(8)}},
-		predecessor: &Coverage{History: &History{Head: Head{EndTime: getTime(6)}}},
-	}}
-	var violation error
-	if replay.checkRecoveries() == nil {
-		violation = fmt.Errorf("%s is restored without the lost write", replay.target)
-	}
-	require.KnownBug(t, "archive14-5", violation)
 }

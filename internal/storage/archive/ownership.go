@@ -8,8 +8,8 @@ import (
 
 const membersName = "members"
 
-// PutMembers records the incarnations of the cluster that writes the history. A copy of a disk runs under
-// another incarnation, so the list distinguishes that cluster from its clones.
+// PutMembers records the incarnations of the cluster that writes the history. A copy of a disk runs under another
+// incarnation, so the list distinguishes a cluster from its clones until it has a Cursor.
 func (h *History) PutMembers(ctx context.Context, incarnations []string) error {
 	return h.archive.putStrings(ctx, h.joinName(membersName), incarnations)
 }
@@ -18,17 +18,6 @@ func (h *History) PutMembers(ctx context.Context, incarnations []string) error {
 func (h *History) HasMember(ctx context.Context, incarnation string) (bool, error) {
 	incarnations, _, err := h.archive.readStrings(ctx, h.joinName(membersName))
 	return slices.Contains(incarnations, incarnation), err
-}
-
-// IsConcurrentWith reports whether two clusters wrote h and other at the same time.
-func (h *History) IsConcurrentWith(other *History) bool {
-	return h.ID != other.ID && h.Head.EndTime.After(other.Head.StartTime) && other.Head.EndTime.After(h.Head.StartTime)
-}
-
-// IsContinuedBy is false if h went on after successor began, as the original of a clone does.
-func (h *History) IsContinuedBy(successor *History) bool {
-	return successor.Head.Predecessor == h.ID.String() && h.HeadError == nil &&
-		!h.Head.EndTime.After(successor.Head.StartTime) && h.Head.LastIndex <= successor.Head.StartIndex
 }
 
 // ListPredecessors returns those of histories, a result of ListHistories, that h continues directly or
@@ -47,7 +36,7 @@ func (h *History) ListPredecessors(histories []*History) (predecessors []*Histor
 // It compares no clocks of different hosts.
 func (h *History) HasAdvancedSince(earlier []*History) bool {
 	return slices.ContainsFunc(earlier, func(previous *History) bool {
-		return previous.ID == h.ID && previous.HeadError == nil && h.Head.EndTime.After(previous.Head.EndTime)
+		return previous.ID == h.ID && previous.HeadError == nil && h.HeadError == nil && !h.Head.EndTime.Equal(previous.Head.EndTime)
 	})
 }
 

@@ -13,8 +13,8 @@ import (
 // FindPage returns the content of page that has expectedHash. It reads one chunk of the latest checkpoint, and then the
 // log until the page has that hash.
 func (c Coverage) FindPage(ctx context.Context, page pagestore.PageID, expectedHash pagestore.Hash) ([]byte, error) {
-	source := c.findCheckpointSource(Target{})
-	names := source.listUsableCheckpoints(Target{})
+	source := c.findCheckpointSource(latestIndex)
+	names := source.listUsableCheckpoints(latestIndex)
 	if len(names) == 0 || page.Space >= SpaceCount {
 		return nil, fmt.Errorf("history %s has no checkpoint of space %d", c.ID, page.Space)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -14,15 +15,29 @@ func (a *Archive) SelectHistoryWithPrevious(ctx context.Context, previous *Archi
 	if err != nil {
 		return Coverage{}, err
 	}
+	if !target.Time.IsZero() {
+		return selectTime(ctx, coverages, target)
+	}
 	byArchive := map[*Archive][]Coverage{}
 	for _, coverage := range coverages {
 		byArchive[coverage.archive] = append(byArchive[coverage.archive], coverage)
 	}
-	mayCover := func(coverage Coverage) bool { return coverage.mayCover(target) }
+	index := cmp.Or(target.Index, latestIndex)
+	mayCover := func(coverage Coverage) bool { return coverage.mayCover(index) }
 	if !slices.ContainsFunc(byArchive[a], mayCover) && slices.ContainsFunc(byArchive[previous], mayCover) {
-		return SelectHistory(byArchive[previous], target)
+		return SelectHistory(ctx, byArchive[previous], target)
 	}
-	return SelectHistory(byArchive[a], target)
+	selected, err := SelectHistory(ctx, byArchive[a], target)
+	if err != nil || index != latestIndex {
+		return selected, err
+	}
+	for _, other := range byArchive[previous] {
+		if other.ID.ClusterID == selected.ID.ClusterID && other.LastIndex > selected.LastIndex {
+			return Coverage{}, fmt.Errorf("the two archives disagree on %s: one ends at index %d, and the other at index %d; "+
+				"use --index, or pass only one of them as --archive-url", target, selected.LastIndex, other.LastIndex)
+		}
+	}
+	return selected, nil
 }
 
 // linkOtherArchive sets c.predecessor to the newest of earlier that is in another archive and whose last entry c holds.

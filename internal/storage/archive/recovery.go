@@ -56,20 +56,39 @@ func (c Coverage) continuesOtherCluster() bool {
 	return c.predecessor != nil && c.predecessor.ID.ClusterID != c.ID.ClusterID
 }
 
-// checkRecoveries refuses a target time whose state is unknown. It follows the replay.
-func (r *logReplay) checkRecoveries() error {
-	c, recoveries := r.coverage, r.coverage.Recoveries
-	if len(recoveries) == 0 && c.continuesOtherCluster() && r.termStartIndex > c.predecessor.LastIndex {
-		recoveries = []Recovery{{r.termStartIndex - 1, c.Head.StartTime}} // Without a record, any term may follow a recovery.
+// checkLosses refuses a state for instant if the cluster may have lost writes that it had then.
+func (r stateRange) checkLosses(ctx context.Context, instant time.Time) error {
+	c := r.source.Coverage
+	recoveries, err := r.listRecoveries(ctx)
+	if err != nil {
+		return err
 	}
 	for _, recovery := range recoveries {
-		if recovery.Time.Before(r.position.LastChangeTime) || recovery.Time.Before(c.predecessor.Head.EndTime) {
+		if recovery.Time.Before(r.lastChangeTime) || recovery.Time.Before(c.predecessor.Head.EndTime) {
 			recovery.Time = c.Head.StartTime // The survivor's clock was behind.
 		}
-		if r.isAfterTarget(recovery.Time.UnixMilli()) && r.lastChangeIndex <= recovery.Index && recovery.Index <= r.position.Index {
+		if !instant.After(recovery.Time) && r.lowIndex <= recovery.Index && recovery.Index <= r.highIndex {
 			return fmt.Errorf("the archive does not cover %s: `quorate recover` may have lost writes before that time; --index %d restores what remains",
-				r.target, recovery.Index)
+				FormatTime(instant), recovery.Index)
 		}
 	}
+	if lag := c.Origin.ClockLag; lag > 0 && r.highIndex+1 >= c.Origin.Timeline.StartIndex && !instant.After(c.Head.StartTime.Add(lag)) {
+		return fmt.Errorf("the archive does not cover %s: history %s may lack earlier writes, and its clock was up to %v behind that of the store; "+
+			"--index %d restores its state at that time by its own clock", FormatTime(instant), c.ID, lag, r.highIndex)
+	}
 	return nil
+}
+
+// listRecoveries returns the recoveries of the bridge. Without a record, any new term within r may follow one.
+func (r stateRange) listRecoveries(ctx context.Context) ([]Recovery, error) {
+	c := r.source.Coverage
+	if len(c.Recoveries) > 0 || !c.continuesOtherCluster() || r.lowIndex > c.Head.StartIndex {
+		return c.Recoveries, nil
+	}
+	first, err := c.findOwner(r.lowIndex).readEntry(ctx, r.lowIndex)
+	last, lastError := c.findOwner(r.highIndex).readEntry(ctx, r.highIndex)
+	if err := errors.Join(err, lastError); err == nil && first.Term == last.Term || err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	return []Recovery{{r.lowIndex, c.Head.StartTime}}, nil
 }

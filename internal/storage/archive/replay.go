@@ -20,33 +20,30 @@ type logReplay struct {
 	// source is the history of checkpoint.
 	source     *History
 	checkpoint *Checkpoint
-	target     Target
-	store      *pagestore.Store
-	applier    *changeset.Applier
-	position   Position
+	// lastIndex is the index to restore, or latestIndex.
+	lastIndex uint64
+	store     *pagestore.Store
+	applier   *changeset.Applier
+	position  Position
 	// previous is the header of the last part, or nil before the first.
 	previous *changeset.Header
 	// isInChange says that the applier holds parts of a change whose final part has not been read.
 	isInChange bool
-	// lastTerm is the term of the last entry read, and termStartIndex the first index read with that term.
-	lastTerm, termStartIndex uint64
-	// lastChangeIndex is the index of the last change applied, or the start of the checkpoint.
-	lastChangeIndex uint64
 	// pendingChunks are copies from after position. Their pages below lowestCounts are still in the store.
 	pendingChunks []chunk
 	lowestCounts  pagestore.PageCounts
 }
 
 func (r *logReplay) run(ctx context.Context, segments []Segment, progress Progress) error {
-	if r.target.Index > 0 && r.target.Index == r.position.Index {
+	if r.lastIndex == r.position.Index {
 		return nil
 	}
 	allSegments, segments := segments, removeContainedSegments(segments)
-	if last := slices.IndexFunc(segments, r.holdsTarget); last >= 0 {
+	if last := slices.IndexFunc(segments, func(segment Segment) bool { return segment.LastIndex >= r.lastIndex }); last >= 0 {
 		segments = segments[:last+1]
 	}
 	if len(segments) > 0 {
-		lastIndex := cmp.Or(r.target.Index, segments[len(segments)-1].LastIndex)
+		lastIndex := min(r.lastIndex, segments[len(segments)-1].LastIndex)
 		if err := r.coverage.compareOverlaps(ctx, allSegments, lastIndex); err != nil {
 			return err
 		}
@@ -68,18 +65,7 @@ func (r *logReplay) run(ctx context.Context, segments []Segment, progress Progre
 	if r.isInChange {
 		r.applier.Rollback()
 	}
-	return cmp.Or(r.commit(ctx), r.checkRecoveries())
-}
-
-func (r *logReplay) holdsTarget(segment Segment) bool {
-	if r.target.Index > 0 {
-		return segment.LastIndex >= r.target.Index
-	}
-	return r.isAfterTarget(segment.LatestTime.UnixMilli())
-}
-
-func (r *logReplay) isAfterTarget(unixMilliseconds int64) bool {
-	return !r.target.Time.IsZero() && unixMilliseconds >= r.target.Time.UnixMilli()
+	return r.commit(ctx)
 }
 
 // describeGap returns the error for the missing entries from the position to lastIndex.
@@ -101,9 +87,6 @@ func (r *logReplay) checkEndOfLog() error {
 
 func (r *logReplay) applyEntries(ctx context.Context, entries []Entry) error {
 	for _, entry := range entries {
-		if entry.Term != r.lastTerm {
-			r.lastTerm, r.termStartIndex = entry.Term, entry.Index
-		}
 		if r.isInChange && entry.Term != r.previous.Term {
 			r.applier.Rollback()
 			r.isInChange = false
@@ -117,7 +100,7 @@ func (r *logReplay) applyEntries(ctx context.Context, entries []Entry) error {
 		if err := r.restoreTruncatedChunks(ctx); err != nil {
 			return err
 		}
-		if entry.Index == r.target.Index {
+		if entry.Index == r.lastIndex {
 			return errTargetReached
 		}
 	}
@@ -132,13 +115,9 @@ func (r *logReplay) applyPart(ctx context.Context, entry Entry) error {
 	if err := cmp.Or(err, r.checkSequence(header)); err != nil {
 		return err
 	}
-	switch isExcluded := header.IsFinal && r.isAfterTarget(header.UnixMilliseconds); {
-	case isExcluded && entry.Index <= r.checkpoint.EndIndex:
-		return newClockError(r.target, entry.Index)
-	case isExcluded:
-		return errTargetReached
+	switch {
 	case header.IsFinal:
-		r.position.LastChangeTime, r.lastChangeIndex = time.UnixMilli(header.UnixMilliseconds), entry.Index
+		r.position.LastChangeTime = time.UnixMilli(header.UnixMilliseconds)
 	case header.Part == 0: // A rollback of this change must keep the earlier ones.
 		if err := r.commit(ctx); err != nil {
 			return err
@@ -146,10 +125,6 @@ func (r *logReplay) applyPart(ctx context.Context, entry Entry) error {
 	}
 	r.previous, r.isInChange = &header, !header.IsFinal
 	return r.addOperations(entry.Index, body)
-}
-
-func newClockError(target Target, excludedIndex uint64) error {
-	return fmt.Errorf("the leaders' clocks disagree around %s; use --index %d", target, excludedIndex-1)
 }
 
 // checkSequence verifies that header continues the parts before it.

@@ -28,36 +28,18 @@ type Position struct {
 	SkippedDamage error
 }
 
-// Restore makes the state at target the latest version of destination, a store without other users.
+// Restore makes the state at target the latest version of destination, a store without other users. If target has a Time,
+// c must be the result of SelectHistory for it.
 func (c Coverage) Restore(ctx context.Context, target Target, destination *pagestore.Store, progress Progress) (Position, error) {
-	if c.HeadError != nil && target.isLatest() {
+	lastIndex := cmp.Or(target.Index, latestIndex)
+	if !target.Time.IsZero() {
+		lastIndex = *c.selectedIndex
+	}
+	if c.HeadError != nil && lastIndex == latestIndex {
 		return Position{}, fmt.Errorf("%w, so the end of the history is unknown; --index %d restores what remains", c.HeadError, c.LastIndex)
 	}
-	if err := c.checkLaterHistories(ctx, target); err != nil {
-		return Position{}, err
-	}
-	if !target.Time.IsZero() && c.hasSkippedTime(target.Time) {
-		return Position{}, fmt.Errorf("the leader's clock was far behind, and was set forward past %s; use --index", target)
-	}
-	source := c.findCheckpointSource(target)
-	candidates := source.listUsableCheckpoints(target)
-	var segments []Segment
-	if !target.Time.IsZero() && len(candidates) > 0 {
-		var err error
-		// No checkpoint bounds the search, because its own time may be wrong.
-		if segments, err = c.listSegmentsSince(ctx, source.History, 0); err != nil {
-			return Position{}, err
-		}
-		excludedIndex, err := c.findFirstExcludedIndex(ctx, slices.Concat(source.bridge, segments), target)
-		if err != nil {
-			return Position{}, err
-		}
-		// A leader whose clock is behind gives its checkpoint an earlier time than the changes in it.
-		candidates = slices.DeleteFunc(candidates, func(name CheckpointName) bool { return 0 < excludedIndex && excludedIndex <= name.EndIndex })
-		if len(candidates) == 0 {
-			return Position{}, newClockError(target, excludedIndex)
-		}
-	}
+	source := c.findCheckpointSource(lastIndex)
+	candidates := source.listUsableCheckpoints(lastIndex)
 	var damage error
 	for _, name := range slices.Backward(candidates[max(len(candidates)-maxCheckpointAttempts, 0):]) {
 		checkpoint, err := source.importCheckpoint(ctx, name, destination, progress)
@@ -69,16 +51,14 @@ func (c Coverage) Restore(ctx context.Context, target Target, destination *pages
 			return Position{}, err
 		}
 		replay := logReplay{
-			coverage: c, source: source.History, checkpoint: checkpoint, target: target, store: destination, applier: changeset.NewApplier(destination),
-			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks, lastChangeIndex: checkpoint.StartIndex,
+			coverage: c, source: source.History, checkpoint: checkpoint, lastIndex: lastIndex, store: destination, applier: changeset.NewApplier(destination),
+			lowestCounts: checkpoint.pageCounts, pendingChunks: checkpoint.chunks,
 			position: Position{Index: checkpoint.StartIndex, SkippedDamage: damage},
 		}
-		if segments == nil {
-			if segments, err = c.listSegmentsSince(ctx, source.History, checkpoint.StartIndex+1); err != nil {
-				return replay.position, err
-			}
+		segments, err := c.listSegmentsSince(ctx, source.History, checkpoint.StartIndex+1)
+		if err != nil {
+			return replay.position, err
 		}
-		segments = slices.DeleteFunc(segments, func(segment Segment) bool { return segment.LastIndex <= checkpoint.StartIndex })
 		err = replay.run(ctx, segments, progress)
 		return replay.position, err
 	}

@@ -106,14 +106,14 @@ func (h *History) eraseSegmentsEndingAt(ctx context.Context, index uint64) error
 
 // Delete deletes the whole history.
 func (h *History) Delete(ctx context.Context) error {
-	names := []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, recoveriesName, timeJumpsName, sweepCursorName}
+	names := []string{unfinishedCheckpointName, membersName, damageRecordName, replacedClustersName, recoveriesName, timeJumpsName, sweepCursorName, clockProbeName}
 	if err := h.deleteObjects(ctx, "", names); err != nil {
 		return err
 	}
-	for _, directory := range []string{bridgeDirectory, claimDirectory, checkpointDirectory, pageDirectory, logDirectory, headDirectory} {
+	for _, directory := range []string{periodDirectory, bridgeDirectory, claimDirectory, checkpointDirectory, pageDirectory, logDirectory, headDirectory} {
 		if err := h.deleteObjectsExcept(ctx, directory, func(string) bool { return false }); err != nil {
 			return err
 		}
 	}
-	return nil
+	return h.deleteObjects(ctx, "", []string{originName})
 }

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -28,11 +30,8 @@ func (t Target) String() string {
 	return "the latest state"
 }
 
-func (t Target) isLatest() bool { return t.Index == 0 && t.Time.IsZero() }
-
-func (t Target) canStartFrom(checkpoint CheckpointName) bool {
-	return (t.Index == 0 || checkpoint.EndIndex <= t.Index) && (t.Time.IsZero() || checkpoint.EndTime.UnixMilli() < t.Time.UnixMilli())
-}
+// latestIndex selects the latest state.
+const latestIndex = math.MaxUint64
 
 // Coverage is the range of states that a history can restore.
 type Coverage struct {
@@ -46,12 +45,8 @@ type Coverage struct {
 	// predecessor, if set, holds the states before this history, and bridge the entries between the two.
 	predecessor *Coverage
 	bridge      []Segment
-	// earliestTime, if not zero, is the first time of a history whose clock was behind that of its predecessor.
-	earliestTime time.Time
-	// timeJumps and predecessorJumps are set only with earliestTime.
-	timeJumps, predecessorJumps TimeJumps
-	// laterHistories hold entries after LastIndex. One that --history excludes is omitted.
-	laterHistories []Coverage
+	// selectedIndex is set by SelectHistory for a Target with a Time.
+	selectedIndex *uint64
 }
 
 // String describes the range for a message.
@@ -79,22 +74,18 @@ func (c Coverage) FindStart() (start CheckpointName, found bool) {
 	return start, false
 }
 
-// listUsableCheckpoints returns the checkpoints from which a restore of target can start. One that was written before the
-// leader's clock was set has a time before the start of its history.
-func (c Coverage) listUsableCheckpoints(target Target) []CheckpointName {
-	if !target.Time.IsZero() && !target.includesTime(c.Head.StartTime) && c.Head.EndTime.After(c.Head.StartTime) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(c.Checkpoints), func(name CheckpointName) bool { return !target.canStartFrom(name) })
+// listUsableCheckpoints returns the checkpoints from which a restore of index can start.
+func (c Coverage) listUsableCheckpoints(index uint64) []CheckpointName {
+	return slices.DeleteFunc(slices.Clone(c.Checkpoints), func(name CheckpointName) bool { return name.EndIndex > index })
 }
 
 // mayCover is also true if damage leaves it open.
-func (c Coverage) mayCover(target Target) bool {
-	if c.HeadError == nil && c.endsBefore(target) {
-		return false
+func (c Coverage) mayCover(index uint64) bool {
+	if index == latestIndex || c.HeadError == nil && index > c.LastIndex {
+		return index == latestIndex
 	}
 	hasLostFirst := c.Head.FirstCheckpoint > 0 && (len(c.Checkpoints) == 0 || c.Checkpoints[0].Number > c.Head.FirstCheckpoint)
-	return target.isLatest() || hasLostFirst || c.isBridged(target) || len(c.listUsableCheckpoints(target)) > 0
+	return hasLostFirst || c.isBridged(index) || len(c.listUsableCheckpoints(index)) > 0
 }
 
 // ListCoverage describes the histories whose names start with prefix, oldest first. There is at least one.
@@ -117,7 +108,7 @@ func listCoverage(ctx context.Context, prefix string, archives ...*Archive) ([]C
 		}
 		histories = append(histories, listed...)
 	}
-	slices.SortStableFunc(histories, func(first, second *History) int { return first.Head.StartTime.Compare(second.Head.StartTime) })
+	sortHistories(histories)
 	isCompleteName := slices.ContainsFunc(histories, func(history *History) bool { return history.ID.String() == prefix })
 	var coverages []Coverage
 	for _, history := range histories {
@@ -136,7 +127,6 @@ func listCoverage(ctx context.Context, prefix string, archives ...*Archive) ([]C
 	if len(coverages) == 0 {
 		return nil, fmt.Errorf("no history's name starts with %q; `quorate archive list` shows them", prefix)
 	}
-	linkLaterHistories(coverages)
 	return coverages, nil
 }
 
@@ -154,30 +144,41 @@ func (h *History) readCoverage(ctx context.Context) (coverage Coverage, err erro
 
 // SelectHistory returns the one of coverages, a result of ListCoverage, that holds target. It does not
 // choose between histories that could hold different states for it.
-func SelectHistory(coverages []Coverage, target Target) (Coverage, error) {
-	var candidates []Coverage
+func SelectHistory(ctx context.Context, coverages []Coverage, target Target) (Coverage, error) {
+	if !target.Time.IsZero() {
+		return selectTime(ctx, coverages, target)
+	}
+	index := cmp.Or(target.Index, latestIndex)
+	candidates := slices.DeleteFunc(slices.Clone(coverages), func(coverage Coverage) bool {
+		isSuperseded := index == latestIndex && slices.ContainsFunc(coverages, func(other Coverage) bool { return coverage.IsContinuedBy(other.History) })
+		return isSuperseded || !coverage.mayCover(index)
+	})
+	if len(candidates) == 0 {
+		return Coverage{}, newCoverageError(coverages, target)
+	}
+	// A cluster that stopped just before the target may be the one that the operator means.
+	if len(candidates) > 1 || slices.ContainsFunc(coverages, func(other Coverage) bool { return other.IsConcurrentWith(candidates[0].History) }) {
+		return Coverage{}, newAmbiguityError(coverages, target)
+	}
+	return candidates[0], nil
+}
+
+func describeCoverages(coverages []Coverage) string {
 	var descriptions strings.Builder
 	for _, coverage := range coverages {
 		fmt.Fprintf(&descriptions, "\n  %s", coverage)
-		isSuperseded := target.isLatest() && slices.ContainsFunc(coverages, func(other Coverage) bool { return coverage.IsContinuedBy(other.History) })
-		if !isSuperseded && coverage.mayCover(target) {
-			candidates = append(candidates, coverage)
-		}
 	}
-	switch len(candidates) {
-	case 0:
-		if slices.ContainsFunc(coverages, func(coverage Coverage) bool { return len(coverage.bridge) > 0 && coverage.predecessor == nil }) {
-			descriptions.WriteString("\nIf the cluster had another archive before, pass that as --previous-archive-url.")
-		}
-		return Coverage{}, fmt.Errorf("the archive does not cover %s:%s", target, &descriptions)
-	case 1:
-		// A cluster that stopped just before the target may be the one that the operator means.
-		if !slices.ContainsFunc(coverages, func(other Coverage) bool {
-			return other.IsConcurrentWith(candidates[0].History) && (target.Time.IsZero() || target.Time.After(other.Head.StartTime)) ||
-				other.hasReplacedBefore(candidates[0], target) || candidates[0].skipsHistory(other.History, target)
-		}) {
-			return candidates[0], nil
-		}
+	return descriptions.String()
+}
+
+func newCoverageError(coverages []Coverage, target Target) error {
+	descriptions := describeCoverages(coverages)
+	if slices.ContainsFunc(coverages, func(coverage Coverage) bool { return len(coverage.bridge) > 0 && coverage.predecessor == nil }) {
+		descriptions += "\nIf the cluster had another archive before, pass that as --previous-archive-url."
 	}
-	return Coverage{}, fmt.Errorf("several histories could hold %s; choose one with --history:%s", target, &descriptions)
+	return fmt.Errorf("the archive does not cover %s:%s", target, descriptions)
+}
+
+func newAmbiguityError(coverages []Coverage, target Target) error {
+	return fmt.Errorf("several histories could hold %s; choose one with --history:%s", target, describeCoverages(coverages))
 }

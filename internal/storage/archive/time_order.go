@@ -10,8 +10,8 @@ import (
 	"quorate/internal/storage/changeset"
 )
 
-// Each leader stamps its changes with its own clock, so the times in a log need not ascend. A time selects a
-// state only if the changes before it are a prefix of the log.
+// Times within a period can decrease by up to maxClockStep, and by any amount within an inferred one. A time selects a state
+// only if the changes before it are a prefix of the period.
 
 // getChangeTime returns the time of the change that ends with e, if any.
 func (e Entry) getChangeTime() (_ time.Time, found bool) {
@@ -35,108 +35,104 @@ func CutAtTimeReversal(entries []Entry) []Entry {
 	return entries
 }
 
-func (t Target) includesTime(changeTime time.Time) bool {
-	return changeTime.UnixMilli() < t.Time.UnixMilli()
-}
-
 // readChangeTimes returns the index and time of the changes in segment. For a damaged one, it returns those in its name.
-func (h *History) readChangeTimes(ctx context.Context, segment Segment) (changes []Change, _ error) {
+func (h *History) readChangeTimes(ctx context.Context, segment Segment) ([]Change, error) {
 	entries, err := h.ReadSegment(ctx, segment)
 	if errors.Is(err, ErrDamaged) {
 		return slices.DeleteFunc([]Change{segment.Largest}, func(change Change) bool { return change.Index == 0 }), nil
 	}
+	return listChangeTimes(entries), err
+}
+
+func listChangeTimes(entries []Entry) (changes []Change) {
 	for _, entry := range entries {
 		if changeTime, found := entry.getChangeTime(); found {
 			changes = append(changes, Change{Index: entry.Index, Time: changeTime})
 		}
 	}
-	return changes, err
+	return changes
 }
 
 func selectSegmentsWithChanges(segments []Segment) []Segment {
 	return slices.DeleteFunc(removeContainedSegments(segments), func(segment Segment) bool { return segment.LatestTime.UnixMilli() == 0 })
 }
 
-// findFirstExcludedIndex returns the index of the first change in segments that is not before target.Time, or 0.
-// It returns an error if a later change is before that time.
-func (h *History) findFirstExcludedIndex(ctx context.Context, segments []Segment, target Target) (firstExcluded uint64, _ error) {
-	segments = selectSegmentsWithChanges(segments)
-	first := slices.IndexFunc(segments, func(segment Segment) bool { return !target.includesTime(segment.LatestTime) })
+// findChangesAround returns the last change of within that is before instant, and the index of the first one that is not. Each
+// is zero if there is none. It returns an error if they are in the other order.
+func (h *History) findChangesAround(ctx context.Context, segments []Segment, within period, instant time.Time) (lastIncluded Change, firstExcluded uint64, _ error) {
+	segments = slices.DeleteFunc(selectSegmentsWithChanges(segments), func(segment Segment) bool {
+		return segment.LastIndex <= within.firstIndex || segment.FirstIndex > within.lastIndex
+	})
+	first := slices.IndexFunc(segments, func(segment Segment) bool { return !segment.LatestTime.Before(instant) })
 	if first < 0 {
-		return 0, nil
+		first = len(segments)
 	}
-	offsets, lastEarlier := []int{first}, first
+	offsets, lastEarlier := []int{first - 1, first}, first
 	for offset := first + 1; offset < len(segments); offset++ {
 		segment := segments[offset]
 		if segment.LatestTime.Before(segments[offset-1].LatestTime) {
 			offsets = append(offsets, offset-1, offset)
 		}
-		if target.includesTime(segment.LatestTime) || segment.Largest.Index > 0 && target.includesTime(segment.Largest.Time) {
+		if segment.LatestTime.Before(instant) || segment.Largest.Index > 0 && segment.Largest.Time.Before(instant) {
 			lastEarlier = offset
 		}
 	}
-	offsets = append(offsets, lastEarlier, min(lastEarlier+1, len(segments)-1))
+	offsets = slices.DeleteFunc(append(offsets, lastEarlier, lastEarlier+1), func(offset int) bool { return offset < 0 || offset >= len(segments) })
 	slices.Sort(offsets)
-	var lastIncluded uint64
 	err := fetchInOrder(ctx, slices.Compact(offsets), func(ctx context.Context, offset int) ([]Change, error) {
-		return h.readChangeTimes(ctx, segments[offset])
+		if offset != first {
+			return h.readChangeTimes(ctx, segments[offset])
+		}
+		entries, err := h.ReadSegment(ctx, segments[offset])
+		return listChangeTimes(entries), err
 	}, func(_ int, changes []Change) error {
 		for _, change := range changes {
-			if target.includesTime(change.Time) {
-				lastIncluded = max(lastIncluded, change.Index)
-			} else if firstExcluded == 0 {
+			switch {
+			case change.Index <= within.firstIndex || change.Index > within.lastIndex:
+			case change.Time.Before(instant) && change.Index > lastIncluded.Index:
+				lastIncluded = change
+			case !change.Time.Before(instant) && firstExcluded == 0:
 				firstExcluded = change.Index
 			}
 		}
 		return nil
 	})
-	if err == nil && 0 < firstExcluded && firstExcluded < lastIncluded {
+	if err == nil && 0 < firstExcluded && firstExcluded < lastIncluded.Index {
 		err = fmt.Errorf("the leaders' clocks disagree around %s; --index %d ends before the first change with a later time, "+
-			"and --index %d with the last change that has an earlier one", target, firstExcluded-1, lastIncluded)
+			"and --index %d with the last change that has an earlier one", FormatTime(instant), firstExcluded-1, lastIncluded.Index)
 	}
-	return firstExcluded, err
+	return lastIncluded, firstExcluded, err
 }
 
-// loadEarliestTime sets c.earliestTime if the writer of c has raised Head.StartTime to follow predecessor.
-func (c *Coverage) loadEarliestTime(ctx context.Context, predecessor *History) (err error) {
-	if c.Head.StartTime.After(predecessor.Head.EndTime) && c.Head.StartTime.Sub(predecessor.Head.StartTime) > time.Millisecond {
-		return nil
-	}
-	if c.timeJumps, err = c.ReadTimeJumps(ctx); err != nil {
-		return err
-	}
-	if c.predecessorJumps, err = predecessor.ReadTimeJumps(ctx); err != nil {
-		return err
-	}
-	times := []time.Time{c.Head.EndTime}
-	for _, name := range c.Checkpoints {
-		times = append(times, name.EndTime)
-	}
-	segments, err := c.ListSegments(ctx, 0)
+// skipChangesInFlight returns the index in laterSegments after the changes that the last leader of c had stamped, but
+// not committed, at Head.EndTime. No state up to that time holds them. With an error, it returns the index that it reached.
+func (c Coverage) skipChangesInFlight(ctx context.Context, laterSegments []Segment) (nextIndex uint64, _ error) {
+	nextIndex = c.LastIndex + 1
+	last, err := c.readEntry(ctx, c.LastIndex)
 	if err != nil {
-		return err
+		return nextIndex, err
 	}
-	segments = selectSegmentsWithChanges(segments)
-	err = fetchInOrder(ctx, slices.Concat(c.bridge, segments[:min(len(segments), 1)]), c.readChangeTimes, func(_ Segment, changes []Change) error {
-		for _, change := range changes {
-			times = append(times, change.Time)
+	minimumTime := c.Head.EndTime.Add(-maxClockStep)
+	if changeTime, found := last.getChangeTime(); found && changeTime.After(minimumTime) {
+		minimumTime = changeTime
+	}
+	for _, segment := range laterSegments {
+		if nextIndex < segment.FirstIndex || segment.LastIndex < nextIndex {
+			continue
 		}
-		return nil
-	})
-	c.earliestTime = slices.MinFunc(times, time.Time.Compare)
-	return err
-}
-
-// hasReplacedBefore reports whether c, by its own clock, continued predecessor before target.Time.
-func (c Coverage) hasReplacedBefore(predecessor Coverage, target Target) bool {
-	return predecessor.IsContinuedBy(c.History) && !c.earliestTime.IsZero() && target.includesTime(c.earliestTime) && !c.hasSkippedTime(target.Time)
-}
-
-// hasSkippedTime reports whether the clock of c was set forward past instant, which that of its predecessor had shown.
-func (c Coverage) hasSkippedTime(instant time.Time) bool {
-	// A predecessor that was ahead by less than minClockError may have recorded no jump.
-	const minClockError = time.Hour
-	containsInstant := func(jump TimeJump) bool { return instant.After(jump.From) && instant.Before(jump.To) }
-	return c.Head.StartTime.Sub(c.earliestTime) > minClockError &&
-		slices.ContainsFunc(c.timeJumps, containsInstant) && !slices.ContainsFunc(c.predecessorJumps, containsInstant)
+		entries, err := c.ReadSegment(ctx, segment)
+		if err != nil {
+			return nextIndex, err
+		}
+		for _, entry := range entries[nextIndex-segment.FirstIndex:] {
+			changeTime, found := entry.getChangeTime()
+			if entry.Term != last.Term || found && (changeTime.Before(minimumTime) || changeTime.After(c.Head.EndTime)) {
+				return nextIndex, nil
+			} else if found {
+				minimumTime = changeTime
+			}
+			nextIndex++
+		}
+	}
+	return nextIndex, nil
 }

@@ -134,6 +134,16 @@ func (s *directoryStore) Get(ctx context.Context, name string) ([]byte, error) {
 	})
 }
 
+func (s *directoryStore) GetModificationTime(ctx context.Context, name string) (time.Time, error) {
+	return runCancelable(ctx, s, func() (time.Time, error) {
+		information, err := os.Stat(filepath.Join(s.root, name))
+		if err != nil {
+			return time.Time{}, err
+		}
+		return information.ModTime(), nil
+	})
+}
+
 func (s *directoryStore) List(ctx context.Context, directory, startAfter string) (names []string, hasMore bool, err error) {
 	names, err = runCancelable(ctx, s, func() ([]string, error) { return s.listDirectory(filepath.Join(s.root, directory), startAfter) })
 	return names, false, err

@@ -142,6 +142,11 @@ func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {
 	return content, err
 }
 
+func (s *s3Store) GetModificationTime(ctx context.Context, name string) (time.Time, error) {
+	information, err := s.client.StatObject(ctx, s.bucket, path.Join(s.prefix, name), minio.StatObjectOptions{})
+	return information.LastModified, err
+}
+
 func (s *s3Store) List(ctx context.Context, directory, startAfter string) (names []string, hasMore bool, _ error) {
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(s.prefix, directory)+"/", "/")}
 	if startAfter != "" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"time"
 )
 
 // MaxObjectBytes bounds the memory that reading one object takes.
@@ -22,6 +23,8 @@ type Store interface {
 	Create(ctx context.Context, name string, content []byte) error
 	// Get returns an error that wraps fs.ErrNotExist for a missing object.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// GetModificationTime returns the time of the store's clock at which an object was written, perhaps truncated to seconds.
+	GetModificationTime(ctx context.Context, name string) (time.Time, error)
 	// List returns, in ascending order, the base names that sort after startAfter among the objects and
 	// subdirectories of directory. A missing directory is empty, but a missing bucket or root directory is an error.
 	// If hasMore is set, names is not empty and further names may follow its last one.
