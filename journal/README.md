@@ -275,7 +275,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [drivers-1](bugs/drivers-1.md) | a tab in text pasted into the interactive shell was lost or completed a word, which changed the stored value | closed |
 | [drivers-2](bugs/drivers-2.md) | after a `.read` failed in the interactive shell, `COMMIT` sent the half of the script that had been queued | closed |
 | [drivers-3](bugs/drivers-3.md) | A `CURRENT_DATE` default ignored the session's time zone | closed |
-| [faults-1](bugs/faults-1.md) | a voter with blocked appends succeeded a stalled leader | closed |
+| [faults-1](bugs/faults-1.md) | a voter that could not replicate succeeded a failed leader | closed |
 | [feed-1](bugs/feed-1.md) | the change feed lost a position during consecutive replacements | closed |
 | [final13-1](bugs/final13-1.md) | an upsert in a trigger of 0.4.0 matched no new index on a `TIME(n)` cast | closed |
 | [final13-3](bugs/final13-3.md) | workers that hold rows for over 5 s starve an update of their whole queue | open |

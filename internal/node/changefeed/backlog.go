@@ -36,7 +36,7 @@ func (s *Service) copyMissingRanges(ctx context.Context) {
 			progressTime = time.Now()
 		}
 		floorIndex, isKnown := s.getFloorIndex()
-		if gapStart, gapEnd := s.skipCovered(floorIndex); !isKnown || gapStart >= gapEnd || !isAwaited && !s.capture.NeedsChangesets(s.getRecords()) {
+		if gapStart, gapEnd := s.skipCovered(floorIndex); !isKnown || gapStart >= gapEnd || !isAwaited && !s.capture.NeedsChangesets(s.getRecords(), false) {
 			delay = minCopyDelay
 			continue
 		}

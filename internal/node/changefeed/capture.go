@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/membership"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/node/statemachine"
 	"quorate/internal/sql/database"
 )
@@ -24,8 +26,8 @@ type capture struct {
 
 	// catchUpIndex is that of the last step with IsCatchUp.
 	catchUpIndex atomic.Uint64
-	// lacksFollowers says that this node leads, and that the followers in contact are no majority by themselves.
-	lacksFollowers atomic.Bool
+	// delegatedTerm is a term in which this node leads and leaves the decoding to its followers, or 0.
+	delegatedTerm atomic.Uint64
 
 	mutex sync.Mutex // Guards the next five fields.
 	// queue keeps its first step until that is decoded.
@@ -50,15 +52,32 @@ func (c *capture) isLeaderWithPeers() bool {
 	return state.IsLeader && len(state.CommittedView.Members) > 1
 }
 
-// reliesOnFollowers reports whether this node leads, and a majority of the voters gets the changes without it.
-func (c *capture) reliesOnFollowers() bool {
-	state := c.service.config.Replicator.State()
-	return state.IsLeader && state.CommittedView.Members.CountSlots() >= minVoterCountWithoutLeader && !c.lacksFollowers.Load()
+// getDelegatedTerm returns the term of a leader that may stop decoding, or 0. It must have applied the entries of earlier terms, which
+// their leader may not have decoded, and the followers that keep up with it must be a majority by themselves.
+func getDelegatedTerm(status *replica.Status) uint64 {
+	followerCount, members := 0, status.LatestView.Members
+	for _, member := range status.Members {
+		if member.IsReachable && member.IsCaughtUp && member.Role == membership.RoleVoter && status.IsLeader && member.Incarnation != status.Leader.Incarnation() {
+			followerCount++
+		}
+	}
+	if !status.HasAppliedEarlierTerms() || status.LatestView.IsJoint() || members.CountSlots() < minVoterCountWithoutLeader || followerCount < members.QuorumSize() {
+		return 0
+	}
+	return uint64(status.Term)
 }
 
-// NeedsChangesets implements statemachine.Observer.
-func (c *capture) NeedsChangesets(records database.Records) bool {
-	return hasSlots(records) && (c.service.streamCount.Load() > 0 || !c.reliesOnFollowers())
+// NeedsChangesets implements statemachine.Observer. A voter decodes even during a replay, because it can be the only survivor of
+// the majority that has committed an entry.
+func (c *capture) NeedsChangesets(records database.Records, isReplaying bool) bool {
+	if !hasSlots(records) {
+		return false
+	}
+	state := c.service.config.Replicator.State()
+	if isReplaying {
+		return state.LatestView.Members.HasVoter(c.service.config.Self)
+	}
+	return !state.IsLeader || c.delegatedTerm.Load() != uint64(state.Term) || c.service.streamCount.Load() > 0
 }
 
 // IsBehind implements statemachine.Observer. A follower that waits delays no commit. A leader skips steps instead, unless it is alone.

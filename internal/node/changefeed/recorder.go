@@ -97,8 +97,10 @@ func hasSlots(records database.Records) bool {
 	return len(records.SelectPrefix(database.SlotPrefix)) > 0
 }
 
-func (offlineCapture) NeedsChangesets(records database.Records) bool { return hasSlots(records) }
-func (offlineCapture) IsBehind() bool                                { return false }
+func (offlineCapture) NeedsChangesets(records database.Records, _ bool) bool {
+	return hasSlots(records)
+}
+func (offlineCapture) IsBehind() bool { return false }
 
 func (c offlineCapture) Observe(step statemachine.Publication) {
 	if step.IsObserved && step.Index > step.PreviousIndex {

@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	maintenanceInterval = time.Second
+	maintenanceInterval, delegationInterval = time.Second, 100 * time.Millisecond
 	// minRetainedBytes lets a nearly full volume still serve a consumer that keeps up.
 	minRetainedBytes = 16 << 20
 )
@@ -98,8 +98,17 @@ func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { s.capture.run(ctx); return nil })
 	group.Go(func() error { s.copyMissingRanges(ctx); return nil })
+	group.Go(func() error {
+		for timeutil.Sleep(ctx, delegationInterval) {
+			if s.config.Replicator.State().IsLeader && hasSlots(s.getRecords()) {
+				s.capture.delegatedTerm.Store(getDelegatedTerm(new(s.config.Replicator.GetStatus())))
+			} else {
+				s.capture.delegatedTerm.Store(0)
+			}
+		}
+		return nil
+	})
 	for timeutil.Sleep(ctx, maintenanceInterval) {
-		s.capture.lacksFollowers.Store(hasSlots(s.getRecords()) && s.config.Replicator.GetStatus().FailureTolerance == 0)
 		if floorIndex, isKnown := s.getFloorIndex(); isKnown {
 			if err := s.log.Trim(floorIndex, s.GetRetentionLimit()); err != nil {
 				s.config.Logger.Warn("discarding old changes of the feed failed", "error", err)

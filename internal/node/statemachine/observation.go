@@ -29,8 +29,9 @@ type Publication struct {
 // Observer follows the published versions. The apply goroutine calls all methods but Sync, so they must not block.
 type Observer interface {
 	Observe(step Publication)
-	// NeedsChangesets reports whether the next step is to be observed. records are those of the latest version.
-	NeedsChangesets(records database.Records) bool
+	// NeedsChangesets reports whether the next step is to be observed. records are those of the latest version. While isReplaying,
+	// a step that is not observed applies thousands of changesets at once.
+	NeedsChangesets(records database.Records, isReplaying bool) bool
 	// IsBehind postpones the application of further entries.
 	IsBehind() bool
 	// Sync returns once what the observer has derived from the steps so far is durable. A checkpoint waits for it, because the
@@ -100,8 +101,7 @@ func (d *localDatabase) finishObservation() {
 	}
 	o.releaseVersion()
 	o.observer.Observe(step)
-	// A replay after a snapshot applies thousands of changesets at once. Peers supply what it skips.
-	if records := m.Database.Catalog().Records; !m.isReplaying && o.observer.NeedsChangesets(records) {
+	if records := m.Database.Catalog().Records; o.observer.NeedsChangesets(records, m.isReplaying) {
 		o.next = Publication{IsObserved: true, Before: m.Store.Acquire(), Records: records}
 	}
 	o.next.PreviousIndex, o.next.IsCatchUp = step.Index, m.isReplaying
