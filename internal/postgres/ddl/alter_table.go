@@ -134,6 +134,8 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		c.editRelation(table.OID, func(table *catalog.Relation) {
 			table.HasRowSecurity = action.Subtype == ast.AlterTableType_AT_EnableRowSecurity
 		})
+	case ast.AlterTableType_AT_ClusterOn:
+		checkClusterIndex(c, table, action.Name)
 	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster, ast.AlterTableType_AT_NoForceRowSecurity:
 	default:
 		refuse("ALTER TABLE with the action " + name)

@@ -34,8 +34,8 @@ func addTableColumn(c *change, table *catalog.Relation, definition *ast.ColumnDe
 		value := checkResult(analyze.AnalyzeColumnDefault(c.getContext(), column))
 		if isDomain || exceedsVolatility(value, builtin.Stable) {
 			rewriteTable(c, oid)
-			c.work.conversions[catalog.Reference{OID: oid, Column: number}] = lowerExpression(value)
-		} else if row := checkResult(c.Storage.QueryRow("SELECT " + lowerExpression(value))); row != nil {
+			c.work.conversions[catalog.Reference{OID: oid, Column: number}] = lowerExpression(c.Scope.Database, value)
+		} else if row := checkResult(c.Storage.QueryRow("SELECT " + lowerExpression(c.Scope.Database, value))); row != nil {
 			c.editColumn(oid, number, func(column *catalog.Column) { column.MissingValue = formatLiteral(row[0]) })
 		}
 	}
@@ -94,7 +94,7 @@ func convertColumn(c *change, table *catalog.Relation, column *catalog.Column, d
 		refuseIf(column.Generated != nil && (from.Modifier >= 0 || c.loadExpression(c.before, former, column.Generated).GetType().Type.OID != from.Type.OID),
 			"changing the type of a generated column that converts the value of its expression")
 		rewriteTable(c, oid)
-		c.work.conversions[catalog.Reference{OID: oid, Column: number}] = lowerExpression(conversion)
+		c.work.conversions[catalog.Reference{OID: oid, Column: number}] = lowerExpression(c.Scope.Database, conversion)
 		revalidateColumn(c, oid, number)
 	}
 	if from.Type.OID != to.Type.OID {

@@ -65,7 +65,7 @@ func (w definitionWriter) loadExpression(table *catalog.Relation, stored *catalo
 }
 
 func (w definitionWriter) formatCheck(table *catalog.Relation, constraint *catalog.Constraint) string {
-	return lowerExpression(w.loadExpression(table, constraint.Check, ir.NewTyped(types.Bool)))
+	return lowerExpression(w.database, w.loadExpression(table, constraint.Check, ir.NewTyped(types.Bool)))
 }
 
 // formatStoredCheck makes a check that is NOT VALID name every column, because SQLite runs it only in an UPDATE that assigns one.
@@ -95,13 +95,13 @@ func (w definitionWriter) formatColumn(table *catalog.Relation, column *catalog.
 		sql += " NOT NULL"
 	}
 	if column.Generated != nil {
-		return sql + " AS (" + lowerExpression(w.loadExpression(table, column.Generated, ir.Typed{Type: dataType, Modifier: column.Modifier})) + ") STORED"
+		return sql + " AS (" + lowerExpression(w.database, w.loadExpression(table, column.Generated, ir.Typed{Type: dataType, Modifier: column.Modifier})) + ") STORED"
 	}
 	if slices.ContainsFunc(table.Constraints, func(key catalog.Constraint) bool {
 		return setsDefault(key.ForeignKey) && slices.Contains(key.Columns, column.Number)
 	}) {
 		context := analyze.Context{Scope: catalog.Scope{Database: w.database}, Types: w.values}
-		return sql + " DEFAULT (" + lowerExpression(checkResult(analyze.AnalyzeColumnDefault(context, column))) + ")"
+		return sql + " DEFAULT (" + lowerExpression(w.database, checkResult(analyze.AnalyzeColumnDefault(context, column))) + ")"
 	}
 	if column.MissingValue != "" {
 		sql += " DEFAULT (" + column.MissingValue + ")"
@@ -177,7 +177,8 @@ func (w definitionWriter) formatKeys(index *catalog.Index) (keys []string) {
 			continue
 		}
 		expression := checkResult(LoadExpression(w.database, w.values, w.database.FindRelationByOID(index.Table), key.Expression))
-		sql := "(" + lowerExpression(expression) + ")"
+		checkRepeatable(w.database, expression)
+		sql := "(" + lowerExpression(w.database, expression) + ")"
 		if len(listUsedColumns(key.Expression, index.Table)) == 0 { // SQLite would take a string for the name of a column.
 			sql = "coalesce(" + sql + ", NULL)"
 		}
@@ -231,9 +232,11 @@ func (w definitionWriter) formatPredicate(index *catalog.Index) string {
 		}
 		predicate = &catalog.Expression{SQL: sql}
 	}
-	return w.lowerPredicate(w.loadExpression(table, predicate, ir.NewTyped(types.Bool)))
+	condition := w.loadExpression(table, predicate, ir.NewTyped(types.Bool))
+	checkRepeatable(w.database, condition)
+	return w.lowerPredicate(condition)
 }
 
-func (definitionWriter) lowerPredicate(predicate ir.Expr) string {
-	return checkResult(lower.LowerSchemaPredicate(predicate))
+func (w definitionWriter) lowerPredicate(predicate ir.Expr) string {
+	return lowerInSchema(w.database, predicate, lower.LowerSchemaPredicate)
 }

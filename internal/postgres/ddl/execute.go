@@ -36,6 +36,8 @@ type Context struct {
 	Scope catalog.Scope
 	// SQL is the text of the statement.
 	SQL string
+	// Settings serves SET ... FROM CURRENT.
+	Settings *query.Settings
 	// SessionUser is the result of session_user.
 	SessionUser string
 	// SessionID is query.Statement.SessionID. EndsTransaction limits DISCARD TEMP to the actions of ON COMMIT.
@@ -138,6 +140,10 @@ func editCatalog(c *change, node *ast.Node) string {
 		return alterDomain(c, statement.AlterDomainStmt)
 	case *ast.Node_CreateFunctionStmt:
 		return createRoutine(c, statement.CreateFunctionStmt)
+	case *ast.Node_DefineStmt:
+		return createAggregate(c, statement.DefineStmt)
+	case *ast.Node_ClusterStmt:
+		return clusterTable(c, statement.ClusterStmt)
 	case *ast.Node_CreateTrigStmt:
 		return createTrigger(c, statement.CreateTrigStmt)
 	case *ast.Node_CreateExtensionStmt:

@@ -10,7 +10,6 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/deparse"
 	"quorate/internal/postgres/ir"
-	"quorate/internal/postgres/lower"
 	"quorate/internal/postgres/types"
 )
 
@@ -68,10 +67,6 @@ func (c *change) loadExpression(database *catalog.Database, table *catalog.Relat
 	return checkResult(LoadExpression(database, c.Values, table, stored))
 }
 
-func lowerExpression(expression ir.Expr) string {
-	return checkResult(lower.LowerSchemaExpression(expression))
-}
-
 // exceedsVolatility reports whether expression calls a function that is less constant than limit.
 func exceedsVolatility(expression ir.Expr, limit builtin.Volatility) bool {
 	return ir.Contains(expression, func(operand ir.Expr) bool {
@@ -80,7 +75,8 @@ func exceedsVolatility(expression ir.Expr, limit builtin.Volatility) bool {
 			if name := operand.Function.Name; name == "anytextcat" || name == "textanycat" { // PostgreSQL inlines them as casts.
 				return limit < builtin.Stable && slices.ContainsFunc(operand.Arguments, func(argument ir.Expr) bool { return hasStableFormat(argument.GetType().Type) })
 			}
-			return operand.Function.Volatility > limit
+			// PostgreSQL also inlines a function in SQL before it looks at the volatility.
+			return operand.Function.Volatility > limit && (operand.Body == nil || exceedsVolatility(operand.Body, limit))
 		case *ir.Cast:
 			if operand.Method == ir.CastText {
 				return limit < builtin.Stable && (hasStableFormat(operand.Type) || hasStableFormat(operand.Operand.GetType().Type))

@@ -15,7 +15,7 @@ const invalidGrantOperation sqlstate.Code = "0LP01"
 var privilegeClasses = map[ast.ObjectType]catalog.PrivilegeClass{
 	ast.ObjectType_OBJECT_TABLE: catalog.ClassTable, ast.ObjectType_OBJECT_SEQUENCE: catalog.ClassSequence,
 	ast.ObjectType_OBJECT_SCHEMA: catalog.ClassSchema, ast.ObjectType_OBJECT_DATABASE: catalog.ClassDatabase,
-	ast.ObjectType_OBJECT_FUNCTION: catalog.ClassRoutine, ast.ObjectType_OBJECT_ROUTINE: catalog.ClassRoutine, ast.ObjectType_OBJECT_PROCEDURE: catalog.ClassRoutine,
+	ast.ObjectType_OBJECT_AGGREGATE: catalog.ClassRoutine, ast.ObjectType_OBJECT_FUNCTION: catalog.ClassRoutine, ast.ObjectType_OBJECT_ROUTINE: catalog.ClassRoutine, ast.ObjectType_OBJECT_PROCEDURE: catalog.ClassRoutine,
 	ast.ObjectType_OBJECT_TYPE: catalog.ClassType, ast.ObjectType_OBJECT_DOMAIN: catalog.ClassType,
 }
 

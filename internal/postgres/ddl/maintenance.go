@@ -21,7 +21,20 @@ func AffectsCatalog(sql string) bool {
 
 // truncateTables gives each table empty storage, so its cost does not depend on the number of rows.
 func truncateTables(c *change, statement *ast.TruncateStmt) string {
-	var oids []catalog.OID
+	truncateRelations(c, listNamedTruncations(c, statement), statement)
+	return "TRUNCATE TABLE"
+}
+
+// ListTriggeredTruncations returns the tables of statement that have triggers for it. It returns nil if statement will fail.
+func ListTriggeredTruncations(context Context, statement *ast.TruncateStmt) []catalog.OID {
+	defer recoverFailure(new(error))
+	c := &change{Context: context}
+	return slices.DeleteFunc(addCascadedTruncations(c, listNamedTruncations(c, statement), statement), func(oid catalog.OID) bool {
+		return len(c.Scope.ListFiredTriggers(oid, catalog.EventTruncate, nil)) == 0
+	})
+}
+
+func listNamedTruncations(c *change, statement *ast.TruncateStmt) (oids []catalog.OID) {
 	for _, node := range statement.Relations {
 		table := checkKind(c.lookUpRelation(node.GetRangeVar(), false), catalog.KindTable)
 		if oids = append(oids, table.OID); node.GetRangeVar().Inh {
@@ -32,16 +45,14 @@ func truncateTables(c *change, statement *ast.TruncateStmt) string {
 			fail(sqlstate.WrongObjectType, "cannot truncate only a partitioned table")
 		}
 	}
-	truncateRelations(c, oids, statement)
-	return "TRUNCATE TABLE"
+	return oids
 }
 
-// truncateRelations uses only the options of statement.
-func truncateRelations(c *change, oids []catalog.OID, statement *ast.TruncateStmt) {
+func addCascadedTruncations(c *change, oids []catalog.OID, statement *ast.TruncateStmt) []catalog.OID {
 	for index := 0; index < len(oids); index++ {
 		c.requirePrivilege(c.getRelation(oids[index]), catalog.PrivilegeTruncate)
 		for _, key := range c.Scope.ListReferencingKeys(oids[index]) {
-			if slices.Contains(oids, key.Table.OID) {
+			if slices.Contains(oids, key.Table.OID) || slices.Contains(oids, c.Scope.GetStorageTable(key.Table).OID) {
 				continue
 			}
 			if statement.Behavior != ast.DropBehavior_DROP_CASCADE {
@@ -53,7 +64,12 @@ func truncateRelations(c *change, oids []catalog.OID, statement *ast.TruncateStm
 			oids = append(oids, key.Table.OID)
 		}
 	}
-	for _, oid := range oids {
+	return oids
+}
+
+// truncateRelations uses only the options of statement.
+func truncateRelations(c *change, oids []catalog.OID, statement *ast.TruncateStmt) {
+	for _, oid := range addCascadedTruncations(c, oids, statement) {
 		if c.getRelation(oid).Bound != nil {
 			c.work.truncatedTables[oid], c.changedOIDs[oid], c.hasChanges = true, true, true
 		} else if !c.work.truncatedTables[oid] && checkResult(c.Storage.QueryRow(emptinessQuery+c.getRelation(oid).GetSource()+" LIMIT 1")) != nil {
@@ -105,4 +121,18 @@ func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 		}
 	}
 	return map[bool]string{false: "ANALYZE", true: "VACUUM"}[statement.IsVacuumcmd]
+}
+
+// clusterTable changes nothing, because the primary key or the order of insertion orders a table.
+func clusterTable(c *change, statement *ast.ClusterStmt) string {
+	if statement.Relation != nil {
+		checkClusterIndex(c, c.findRelation(statement.Relation, false), statement.Indexname)
+	}
+	return "CLUSTER"
+}
+
+func checkClusterIndex(c *change, table *catalog.Relation, name string) {
+	if name != "" && !slices.ContainsFunc(c.Scope.ListIndexes(table.OID), func(index *catalog.Relation) bool { return index.Name == name }) {
+		fail(sqlstate.UndefinedObject, `index "%s" for table "%s" does not exist`, name, table.Name)
+	}
 }

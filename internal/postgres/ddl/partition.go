@@ -228,8 +228,8 @@ func checkPartitionAction(c *change, table *catalog.Relation, action *ast.AlterT
 func checkPartitionedTrigger(table *catalog.Relation, routine *catalog.Routine, isRowLevel bool) {
 	refuseIf(table.Bound != nil, "a trigger on a partition")
 	body := strings.ToLower(routine.Body)
-	refuseIf(table.Partitioning != nil && (!isRowLevel || strings.Contains(body, "tg_table_") || strings.Contains(body, "tg_rel")),
-		"on a partitioned table, a statement trigger or one that reads the name of its table")
+	refuseIf(table.Partitioning != nil && isRowLevel && (strings.Contains(body, "tg_table_") || strings.Contains(body, "tg_rel")),
+		"on a partitioned table, a row trigger that reads the name of its table")
 }
 
 // refreshPartitions follows the changes of a statement, and updates the partitions of each table that they concern.

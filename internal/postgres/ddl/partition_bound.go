@@ -23,7 +23,7 @@ func getKeyColumn(parent *catalog.Relation) *catalog.Column {
 
 // evaluateConstant also works while a job only records the statement.
 func (c *change) evaluateConstant(expression ir.Expr) query.Value {
-	return checkResult(c.Storage.QueryRow(constantQuery + lowerExpression(expression)))[0]
+	return checkResult(c.Storage.QueryRow(constantQuery + lowerExpression(c.Scope.Database, expression)))[0]
 }
 
 // formatBoundValue returns the value of node as pg_get_expr prints it.
@@ -167,7 +167,7 @@ func FormatPartitionCondition(database *catalog.Database, partition *catalog.Rel
 
 // lowerCondition takes a condition in PostgreSQL's SQL over the columns of table. The result is never NULL.
 func (w definitionWriter) lowerCondition(table *catalog.Relation, sql string) string {
-	return "(" + lowerExpression(w.loadExpression(table, &catalog.Expression{SQL: "(" + sql + ") IS TRUE"}, ir.NewTyped(types.Bool))) + ")"
+	return "(" + lowerExpression(w.database, w.loadExpression(table, &catalog.Expression{SQL: "(" + sql + ") IS TRUE"}, ir.NewTyped(types.Bool))) + ")"
 }
 
 // formatMembership returns SQLite's condition for the rows of partition in the table of its parent.

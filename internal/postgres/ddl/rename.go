@@ -95,9 +95,11 @@ func renameObject(c *change, statement *ast.RenameStmt) string {
 	case ast.ObjectType_OBJECT_ATTRIBUTE:
 		objectType = ast.ObjectType_OBJECT_TYPE
 		renameColumn(c, resolveUnusedComposite(c, statement.Relation), statement.Subname, name)
-	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
+	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_AGGREGATE, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:
 		routine := editRoutine(c, objectType, statement.Object.GetObjectWithArgs())
 		placeRoutine(c, routine, routine.Schema, name)
+	case ast.ObjectType_OBJECT_TRIGGER:
+		renameTrigger(c, c.findRelation(statement.Relation, false), statement.Subname, name)
 	case ast.ObjectType_OBJECT_COLUMN:
 		objectType = statement.RelationType
 		if relation := findAlteredRelation(c, statement.Relation, objectType, statement.MissingOk); relation != nil {
@@ -245,7 +247,7 @@ func setComment(c *change, statement *ast.CommentStmt) string {
 		userType := new(*c.findUserType(statement.Objtype, listStrings(statement.Object.GetTypeName().GetNames()), false))
 		userType.Comment = text
 		c.putObject(userType)
-	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE, ast.ObjectType_OBJECT_TRIGGER:
+	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_AGGREGATE, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE, ast.ObjectType_OBJECT_TRIGGER:
 		setRoutineComment(c, statement)
 	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_TABCONSTRAINT:
 		if len(parts) < 2 {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -22,6 +23,18 @@ var parameterModes = map[ast.FunctionParameterMode]catalog.ParameterMode{
 	ast.FunctionParameterMode_FUNC_PARAM_TABLE: catalog.ModeTable, ast.FunctionParameterMode_FUNC_PARAM_VARIADIC: catalog.ModeVariadic,
 }
 
+var polymorphicTypes = []*types.Type{
+	types.AnyElement, types.AnyArray, types.AnyNonArray, types.AnyEnum, types.AnyCompatible, types.AnyCompatibleArray,
+}
+
+// checkPolymorphicResult requires that the arguments determine each output.
+func checkPolymorphicResult(c *change, routine *catalog.Routine) {
+	isPolymorphic := func(parameter catalog.RoutineParameter) bool { return c.Scope.GetType(parameter.Type).IsPolymorphic() }
+	if slices.ContainsFunc(append(routine.ListOutputs(), catalog.RoutineParameter{Type: routine.Result}), isPolymorphic) && !slices.ContainsFunc(routine.ListInputs(), isPolymorphic) {
+		fail(invalidFunctionDefinition, "cannot determine result data type")
+	}
+}
+
 // resolveRoutineType accepts the given pseudo-types.
 func resolveRoutineType(c *change, name *ast.TypeName, pseudoTypes ...*types.Type) *types.Type {
 	plain := &ast.TypeName{Names: name.Names, PctType: name.PctType, Typmods: name.Typmods, ArrayBounds: name.ArrayBounds, Location: name.Location}
@@ -34,7 +47,9 @@ func defineParameters(c *change, routine *catalog.Routine, nodes []*ast.Node) {
 	hasDefault := false
 	for _, node := range nodes {
 		definition := node.GetFunctionParameter()
-		parameterType := resolveRoutineType(c, definition.ArgType)
+		parameterType := resolveRoutineType(c, definition.ArgType, append(slices.Clip(polymorphicTypes), types.Record)...)
+		refuseIf(parameterType.Kind == types.KindPseudo && (definition.Defexpr != nil || definition.Mode == ast.FunctionParameterMode_FUNC_PARAM_VARIADIC),
+			"a default or VARIADIC for a parameter of type "+parameterType.SQLName)
 		parameter := catalog.RoutineParameter{Name: definition.Name, Type: parameterType.OID, Mode: parameterModes[definition.Mode]}
 		if slices.ContainsFunc(routine.Parameters, func(other catalog.RoutineParameter) bool {
 			return parameter.Name != "" && other.Name == parameter.Name && (other.IsInput() == parameter.IsInput() || routine.Language != catalog.LanguageSQL)
@@ -61,7 +76,7 @@ func defineResult(c *change, routine *catalog.Routine, declared *ast.TypeName) {
 		routine.Result = types.Record.OID
 	}
 	if declared != nil {
-		result := resolveRoutineType(c, declared, types.Void, types.Record, types.Trigger)
+		result := resolveRoutineType(c, declared, append(slices.Clip(polymorphicTypes), types.Void, types.Record, types.Trigger)...)
 		if routine.Result != 0 && routine.Result != result.OID {
 			fail(invalidFunctionDefinition, "function result type must be %s because of OUT parameters", c.Scope.FormatType(routine.Result, catalog.NoModifier))
 		}
@@ -75,7 +90,7 @@ func defineResult(c *change, routine *catalog.Routine, declared *ast.TypeName) {
 	}
 }
 
-func applyRoutineOption(routine *catalog.Routine, option *ast.DefElem) {
+func applyRoutineOption(c *change, routine *catalog.Routine, option *ast.DefElem) {
 	text := option.Arg.GetString_().GetSval()
 	switch option.Defname {
 	case "as":
@@ -92,12 +107,7 @@ func applyRoutineOption(routine *catalog.Routine, option *ast.DefElem) {
 	case "security":
 		routine.IsSecurityDefiner = option.Arg.GetBoolean().GetBoolval()
 	case "set":
-		setting := option.Arg.GetVariableSetStmt()
-		refuseIf(setting.Name != "search_path" || setting.Kind != ast.VariableSetKind_VAR_SET_VALUE, "a setting of a function other than SET search_path TO")
-		routine.SearchPath = []string{}
-		for _, value := range setting.Args {
-			routine.SearchPath = append(routine.SearchPath, value.GetAConst().GetSval().GetSval())
-		}
+		applyRoutineSetting(c, routine, option.Arg.GetVariableSetStmt())
 	case "cost", "rows", "leakproof": // They concern only PostgreSQL's planner.
 	default:
 		refuse("the option " + option.Defname + " of a function")
@@ -128,7 +138,7 @@ func createRoutine(c *change, statement *ast.CreateFunctionStmt) string {
 	if routine.OID == 0 {
 		routine.OID = c.Scope.AllocateOID()
 	}
-	if c.putObject(routine); routine.IsProcedure {
+	if storeRoutine(c, routine); routine.IsProcedure {
 		return "CREATE PROCEDURE"
 	}
 	return "CREATE FUNCTION"
@@ -140,7 +150,7 @@ func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.
 	name := newRangeVar(listStrings(statement.Funcname))
 	routine := &catalog.Routine{Header: catalog.Header{Name: name.Relname, Schema: schema}, Volatility: "v", Parallelism: "u"}
 	for _, option := range statement.Options {
-		applyRoutineOption(routine, option.GetDefElem())
+		applyRoutineOption(c, routine, option.GetDefElem())
 	}
 	if routine.Language == "" {
 		fail(invalidFunctionDefinition, "no language specified")
@@ -151,21 +161,39 @@ func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.
 	} else {
 		defineResult(c, routine, statement.ReturnType)
 	}
+	checkPolymorphicResult(c, routine)
 	checkError(procedural.CheckBody(routine))
-	switch previous := findOverload(c, routine); {
-	case previous == nil:
-	case !statement.Replace:
-		fail("42723", `function "%s" already exists with same argument types`, routine.Name)
-	default:
-		checkReplacement(c, previous, routine)
-		c.requireOwner(previous)
-		routine.Header = previous.Header
-	}
+	replaceRoutine(c, routine, statement.Replace)
 	return routine
 }
 
-func checkReplacement(c *change, previous, routine *catalog.Routine) {
-	if previous.IsProcedure != routine.IsProcedure {
+// replaceRoutine gives routine the header of the one with its signature, if there is one.
+func replaceRoutine(c *change, routine *catalog.Routine, isPermitted bool) {
+	switch previous := findOverload(c, routine); {
+	case previous == nil:
+	case !isPermitted:
+		fail("42723", `function "%s" already exists with same argument types`, routine.Name)
+	default:
+		checkReplacement(previous, routine)
+		c.requireOwner(previous)
+		routine.Header = previous.Header
+	}
+}
+
+func storeRoutine(c *change, routine *catalog.Routine) {
+	previous := c.Scope.FindRoutineByOID(routine.OID)
+	if c.putObject(routine); previous != nil && !reflect.DeepEqual(withoutHeader(*previous), withoutHeader(*routine)) {
+		redefineUsers(c, routine)
+	}
+}
+
+func withoutHeader(routine catalog.Routine) catalog.Routine {
+	routine.Header = catalog.Header{}
+	return routine
+}
+
+func checkReplacement(previous, routine *catalog.Routine) {
+	if previous.IsProcedure != routine.IsProcedure || (previous.Aggregate == nil) != (routine.Aggregate == nil) {
 		fail(sqlstate.WrongObjectType, "cannot change routine kind")
 	}
 	hasSameOutputs := slices.EqualFunc(previous.ListOutputs(), routine.ListOutputs(), func(left, right catalog.RoutineParameter) bool {
@@ -178,17 +206,6 @@ func checkReplacement(c *change, previous, routine *catalog.Routine) {
 		if next := routine.ListInputs()[index]; input.Name != "" && input.Name != next.Name || input.Default != nil && next.Default == nil {
 			fail(invalidFunctionDefinition, `cannot change the name or remove the default of input parameter %d`, index+1)
 		}
-	}
-	// SQLite's definitions of checks, generated columns and indexes have the body inlined.
-	usesRoutine := func(stored *catalog.Expression) bool {
-		return stored != nil && slices.Contains(stored.References, catalog.Reference{OID: previous.OID})
-	}
-	for _, user := range c.Scope.ListDependents(previous.OID) {
-		relation, isRelation := user.(*catalog.Relation)
-		refuseIf(isRelation && (previous.Body != routine.Body || previous.IsStrict != routine.IsStrict || previous.Volatility != routine.Volatility || previous.IsSecurityDefiner != routine.IsSecurityDefiner) && (relation.Index != nil ||
-			slices.ContainsFunc(relation.Constraints, func(constraint catalog.Constraint) bool { return usesRoutine(constraint.Check) }) ||
-			slices.ContainsFunc(relation.Columns, func(column catalog.Column) bool { return usesRoutine(column.Generated) })),
-			"replacing a function that an index, a check or a generated column uses")
 	}
 }
 

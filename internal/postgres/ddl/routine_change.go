@@ -11,12 +11,14 @@ import (
 )
 
 func isRoutineType(objectType ast.ObjectType) bool {
-	return objectType == ast.ObjectType_OBJECT_FUNCTION || objectType == ast.ObjectType_OBJECT_PROCEDURE || objectType == ast.ObjectType_OBJECT_ROUTINE
+	return objectType == ast.ObjectType_OBJECT_FUNCTION || objectType == ast.ObjectType_OBJECT_PROCEDURE || objectType == ast.ObjectType_OBJECT_ROUTINE ||
+		objectType == ast.ObjectType_OBJECT_AGGREGATE
 }
 
 // hasRoutineType takes a type for which isRoutineType holds.
 func hasRoutineType(routine *catalog.Routine, objectType ast.ObjectType) bool {
-	return objectType == ast.ObjectType_OBJECT_ROUTINE || routine.IsProcedure == (objectType == ast.ObjectType_OBJECT_PROCEDURE)
+	return objectType == ast.ObjectType_OBJECT_ROUTINE || routine.IsProcedure == (objectType == ast.ObjectType_OBJECT_PROCEDURE) &&
+		(routine.Aggregate != nil || objectType != ast.ObjectType_OBJECT_AGGREGATE)
 }
 
 // checkProcedureOptions refuses the options that only a function has.
@@ -59,15 +61,9 @@ func alterRoutine(c *change, statement *ast.AlterFunctionStmt) string {
 		checkProcedureOptions(statement.Actions)
 	}
 	for _, action := range statement.Actions {
-		setting := action.GetDefElem().Arg.GetVariableSetStmt()
-		if setting.GetKind() == ast.VariableSetKind_VAR_RESET_ALL || setting.GetKind() == ast.VariableSetKind_VAR_RESET && setting.Name == "search_path" {
-			routine.SearchPath = nil
-		} else {
-			applyRoutineOption(routine, action.GetDefElem())
-		}
+		applyRoutineOption(c, routine, action.GetDefElem())
 	}
-	checkReplacement(c, c.Scope.FindRoutineByOID(routine.OID), routine)
-	c.putObject(routine)
+	storeRoutine(c, routine)
 	return formatTag("ALTER", statement.Objtype)
 }
 

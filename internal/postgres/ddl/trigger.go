@@ -27,14 +27,8 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	table := c.resolvePermittedRelation(statement.Relation, catalog.PrivilegeTrigger)
 	refuseIf(table.GetVisibleKind() != catalog.KindTable || statement.Timing == timingInstead, "a trigger on a view")
 	refuseIf(statement.Isconstraint, "a constraint trigger")
-	refuseIf(statement.TransitionRels != nil, "a trigger with transition tables")
-	refuseIf(statement.Events&^int32(catalog.EventInsert|catalog.EventUpdate|catalog.EventDelete) != 0, "a trigger on TRUNCATE")
-	name := newRangeVar(listStrings(statement.Funcname))
-	refuseIf(c.Scope.ResolveRoutines(name.Schemaname, name.Relname) == nil && len(builtin.FindFunctions(name.Relname)) > 0, "a built-in trigger function")
-	routine := findRoutine(c, &ast.ObjectWithArgs{Objname: statement.Funcname}, false)
-	if c.requirePrivilege(routine, catalog.PrivilegeExecute); routine.Result != types.Trigger.OID {
-		fail(sqlstate.InvalidObjectDefinition, "function %s must return type trigger", routine.Name)
-	}
+	refuseIf(statement.Row && statement.Events&int32(catalog.EventTruncate) != 0, "TRUNCATE FOR EACH ROW")
+	routine := findTriggerRoutine(c, statement)
 	checkPartitionedTrigger(table, routine, statement.Row)
 	trigger := &catalog.Trigger{Header: catalog.Header{Name: statement.Trigname}, Table: table.OID, Routine: routine.OID,
 		Events: catalog.TriggerEvent(statement.Events), IsBefore: statement.Timing == timingBefore, IsRowLevel: statement.Row}
@@ -48,6 +42,7 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 		}
 		trigger.Columns = append(trigger.Columns, number)
 	}
+	defineTransitionTables(trigger, statement.TransitionRels)
 	if statement.WhenClause != nil {
 		trigger.Condition = storeTriggerCondition(c, c.getContext(), table, trigger, statement.WhenClause)
 	}
@@ -61,6 +56,46 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	}
 	c.putObject(trigger)
 	return "CREATE TRIGGER"
+}
+
+func findTriggerRoutine(c *change, statement *ast.CreateTrigStmt) *catalog.Routine {
+	name := newRangeVar(listStrings(statement.Funcname))
+	if functions := builtin.FindFunctions(name.Relname); len(functions) > 0 && c.Scope.ResolveRoutines(name.Schemaname, name.Relname) == nil {
+		refuseIf(functions[0].OID != catalog.TextSearchTriggerOID, "this built-in trigger function")
+		refuseIf(len(statement.Args) < 3 || !statement.Row || statement.Timing == 0 || statement.Events&int32(catalog.EventDelete) != 0,
+			"tsvector_update_trigger other than BEFORE INSERT OR UPDATE FOR EACH ROW with at least three arguments")
+		return &catalog.Routine{Header: catalog.Header{OID: functions[0].OID}}
+	}
+	routine := findRoutine(c, &ast.ObjectWithArgs{Objname: statement.Funcname}, false)
+	if c.requirePrivilege(routine, catalog.PrivilegeExecute); routine.Result != types.Trigger.OID {
+		fail(sqlstate.InvalidObjectDefinition, "function %s must return type trigger", routine.Name)
+	}
+	return routine
+}
+
+func defineTransitionTables(trigger *catalog.Trigger, nodes []*ast.Node) {
+	for _, node := range nodes {
+		transition, name, otherEvent := node.GetTriggerTransition(), &trigger.FormerTable, catalog.EventDelete
+		if transition.IsNew {
+			name, otherEvent = &trigger.CurrentTable, catalog.EventInsert
+		}
+		refuseIf(!transition.IsTable || trigger.IsRowLevel || trigger.Columns != nil || trigger.Events&(trigger.Events-1) != 0 || trigger.Events == catalog.EventTruncate,
+			"REFERENCING in a trigger for each row, for TRUNCATE, or with several events or a column list")
+		if trigger.IsBefore || trigger.Events != catalog.EventUpdate && trigger.Events != otherEvent || *name != "" || transition.Name == trigger.FormerTable+trigger.CurrentTable {
+			fail(sqlstate.InvalidObjectDefinition, `this trigger cannot have the transition table "%s"`, transition.Name)
+		}
+		*name = transition.Name
+	}
+}
+
+func renameTrigger(c *change, table *catalog.Relation, name, newName string) {
+	trigger := findTrigger(c, table, name)
+	if trigger == nil {
+		fail(sqlstate.UndefinedObject, `trigger "%s" for table "%s" does not exist`, name, table.Name)
+	} else if newName != name && findTrigger(c, table, newName) != nil {
+		fail(sqlstate.DuplicateObject, `trigger "%s" for relation "%s" already exists`, newName, table.Name)
+	}
+	c.editHeader(trigger, func(header *catalog.Header) { header.Name = newName })
 }
 
 func storeTriggerCondition(c *change, context analyze.Context, table *catalog.Relation, trigger *catalog.Trigger, node *ast.Node) *catalog.Expression {

@@ -25,11 +25,16 @@ func (s definitionStorage) UseDatabase(database *catalog.Database) {
 	s.names.scope.Database, s.names.key = database, nil
 }
 
-func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.Result, error) {
-	context := ddl.Context{
-		Catalog: e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage,
+func (e *Executor) newDefinitionContext(storage ddl.Storage) ddl.Context {
+	return ddl.Context{
+		Settings: e.statement.Settings,
+		Catalog:  e.catalog, Scope: e.names.scope, SQL: e.statement.SQL, Values: &e.environment.Context, Storage: storage,
 		SessionUser: e.names.sessionUser, SessionID: e.statement.SessionID, EndsTransaction: e.names.user == "" && len(e.statement.Parameters) > 0,
 	}
+}
+
+func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.Result, error) {
+	context := e.newDefinitionContext(storage)
 	if _, runsQueries := storage.(definitionStorage); runsQueries && !e.transaction.hasWritten { // After a write, another run could see other rows.
 		context.TransactionTime, context.StatementTime = e.statement.TransactionTime, e.statement.StatementTime
 	}
@@ -39,7 +44,28 @@ func (e *Executor) executeDefinition(node *ast.Node, storage ddl.Storage) (ddl.R
 	return ddl.Execute(context, node)
 }
 
-func (e *Executor) runDefinition(node *ast.Node) (query.Outcome, error) {
+// runDefinition adds the triggers of TRUNCATE to changeDefinitions.
+func (e *Executor) runDefinition(node *ast.Node) (outcome query.Outcome, err error) {
+	var tables []catalog.OID
+	if statement := node.GetTruncateStmt(); statement != nil && e.names.scope.Database != nil {
+		tables = ddl.ListTriggeredTruncations(e.newDefinitionContext(nil), statement)
+	}
+	if len(tables) == 0 {
+		return e.changeDefinitions(node)
+	}
+	if err = e.routines.FireTruncateTriggers(tables, true); err == nil {
+		outcome, err = e.changeDefinitions(node)
+	}
+	if err == nil {
+		err = routineHost{e}.reloadCatalog()
+	}
+	if err == nil {
+		err = e.routines.FireTruncateTriggers(tables, false)
+	}
+	return outcome, err
+}
+
+func (e *Executor) changeDefinitions(node *ast.Node) (query.Outcome, error) {
 	if statement := node.GetNotifyStmt(); statement != nil && e.names.scope.Database != nil {
 		return query.Outcome{Tag: "NOTIFY"}, e.addNotification(statement.Conditionname, statement.Payload)
 	}

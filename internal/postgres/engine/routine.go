@@ -15,11 +15,11 @@ import (
 
 func init() {
 	callRoutine := func(c *builtin.Call, arguments []query.Value) ([]byte, error) {
-		e, isRunning := c.Session.(*Executor)
+		source, isRunning := c.Session.(procedural.RunnerSource)
 		if !isRunning {
 			return nil, query.NewSQLError(sqlstate.FeatureNotSupported, "a user's function cannot run outside of a statement")
 		}
-		return e.routines.CallNested(catalog.OID(arguments[0].Integer()), arguments[1:])
+		return source.GetRunner().CallNested(catalog.OID(arguments[0].Integer()), arguments[1:])
 	}
 	builtin.CallRoutine.Scalar = func(c *builtin.Call, arguments []query.Value) (query.Value, error) {
 		packed, err := callRoutine(c, arguments)
@@ -32,6 +32,9 @@ func init() {
 		return builtin.OpenPackedRows(packed), err
 	}
 }
+
+// GetRunner implements procedural.RunnerSource.
+func (e *Executor) GetRunner() *procedural.Runner { return &e.routines }
 
 // SavepointConnection is the part of Connection that the exception handlers of routines need.
 type SavepointConnection interface {

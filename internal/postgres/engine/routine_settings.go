@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"quorate/internal/postgres/settings"
-	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
 
@@ -43,9 +42,8 @@ func (h routineHost) replaceSettings(current *query.Settings) error {
 	return h.resolveNames(current)
 }
 
-// SwitchSearchPath hides the earlier changes of search_path until restore, which discards the local ones since.
-func (h routineHost) SwitchSearchPath(schemaNames []string) (restore func() error, err error) {
-	const settingName = "search_path"
+// SwitchSetting hides the earlier changes of the setting until restore, which discards the local ones since.
+func (h routineHost) SwitchSetting(settingName, value string) (restore func() error, err error) {
 	takeChanges := func() (taken []query.SettingChange) {
 		if h.effects != nil {
 			h.effects.SettingChanges = slices.DeleteFunc(h.effects.SettingChanges, func(change query.SettingChange) bool {
@@ -57,10 +55,7 @@ func (h routineHost) SwitchSearchPath(schemaNames []string) (restore func() erro
 		}
 		return taken
 	}
-	quotedNames := make([]string, len(schemaNames))
-	for index, name := range schemaNames {
-		quotedNames[index] = types.QuoteIdentifier(name)
-	}
+	settingName = strings.ToLower(settingName)
 	saved, outerChanges := h.statement.Settings, takeChanges()
 	return func() error {
 		for _, change := range takeChanges() {
@@ -72,5 +67,5 @@ func (h routineHost) SwitchSearchPath(schemaNames []string) (restore func() erro
 			h.effects.SettingChanges = append(h.effects.SettingChanges, outerChanges...)
 		}
 		return h.replaceSettings(saved)
-	}, h.replaceSettings(saved.WithValue(settingName, strings.Join(quotedNames, ", ")))
+	}, h.replaceSettings(saved.WithValue(settingName, value))
 }

@@ -27,6 +27,7 @@ func init() {
 	define("pg_language", onNothing, func(b *builder) {
 		b.addRow("oid", languageOIDs[catalog.LanguageProcedural], "lanname", catalog.LanguageProcedural, "lanowner", catalog.OwnerOID, "lanispl", true, "lanpltrusted", true)
 	})
+	define("pg_aggregate", onCatalog, addAggregates)
 	define("pg_trigger", onCatalog, addTriggers)
 	define("triggers", onSearchPath, addStandardTriggers)
 	define("routines", onCatalog, addStandardRoutines)
@@ -96,8 +97,24 @@ func addRoutines(b *builder) {
 		if strings.Join(names, "") != "" {
 			b.setColumns("proargnames", names)
 		}
-		if routine.SearchPath != nil {
-			b.setColumns("proconfig", []string{"search_path=" + joinFormatted(routine.SearchPath, types.QuoteIdentifier)})
+		if settings := routine.ListSettings(); settings != nil {
+			b.setColumns("proconfig", settings)
+		}
+		if routine.Aggregate != nil {
+			const internalLanguageOID catalog.OID = 12
+			b.setColumns("prokind", "a", "prolang", internalLanguageOID, "prosrc", "aggregate_dummy", "procost", 1.0)
+		}
+	}
+}
+
+func addAggregates(b *builder) {
+	for _, routine := range listObjects[*catalog.Routine](b) {
+		if aggregate := routine.Aggregate; aggregate != nil {
+			b.addRow("aggfnoid", routine.OID, "aggkind", "n", "aggtransfn", aggregate.Transition, "aggfinalfn", aggregate.Final,
+				"aggfinalmodify", "r", "aggmfinalmodify", "r", "aggtranstype", aggregate.StateType)
+			if aggregate.InitialState != nil {
+				b.setColumns("agginitval", query.NewText(*aggregate.InitialState))
+			}
 		}
 	}
 }
@@ -120,6 +137,7 @@ func addTriggers(b *builder) {
 		b.addRow("oid", trigger.OID, "tgrelid", trigger.Table, "tgname", trigger.Name, "tgfoid", trigger.Routine,
 			"tgtype", int(trigger.Events)|selectValue(trigger.IsRowLevel, rowBit, 0)|selectValue(trigger.IsBefore, beforeBit, 0),
 			"tgenabled", selectValue(trigger.IsDisabled, "D", "O"), "tgnargs", len(trigger.Arguments), "tgattr", trigger.Columns, "tgargs", query.NewBlob(arguments))
+		b.setColumns("tgoldtable", trigger.FormerTable, "tgnewtable", trigger.CurrentTable)
 		if trigger.Condition != nil {
 			b.setColumns("tgqual", trigger.Condition.SQL)
 		}
@@ -153,12 +171,12 @@ func addStandardRoutines(b *builder) {
 var triggerEvents = []struct {
 	event catalog.TriggerEvent
 	name  string
-}{{catalog.EventInsert, "INSERT"}, {catalog.EventDelete, "DELETE"}, {catalog.EventUpdate, "UPDATE"}}
+}{{catalog.EventInsert, "INSERT"}, {catalog.EventDelete, "DELETE"}, {catalog.EventUpdate, "UPDATE"}, {catalog.EventTruncate, "TRUNCATE"}}
 
 func addStandardTriggers(b *builder) {
 	for _, trigger := range listObjects[*catalog.Trigger](b) {
 		table := b.scope.FindRelationByOID(trigger.Table)
-		for _, kind := range triggerEvents {
+		for _, kind := range triggerEvents[:3] { // The standard has no TRUNCATE.
 			peers := slices.DeleteFunc(b.scope.ListTriggers(table.OID), func(other *catalog.Trigger) bool {
 				return other.Events&kind.event == 0 || other.IsBefore != trigger.IsBefore || other.IsRowLevel != trigger.IsRowLevel
 			})
@@ -166,7 +184,8 @@ func addStandardTriggers(b *builder) {
 				b.addRow("trigger_catalog", b.scope.Name, "trigger_schema", b.getSchemaName(table), "trigger_name", trigger.Name, "event_manipulation", kind.name,
 					"event_object_catalog", b.scope.Name, "event_object_schema", b.getSchemaName(table), "event_object_table", table.Name, "action_order", index+1,
 					"action_condition", b.formatTriggerCondition(trigger), "action_statement", b.formatTriggerAction(trigger),
-					"action_orientation", selectValue(trigger.IsRowLevel, "ROW", "STATEMENT"), "action_timing", selectValue(trigger.IsBefore, "BEFORE", "AFTER"))
+					"action_orientation", selectValue(trigger.IsRowLevel, "ROW", "STATEMENT"), "action_timing", selectValue(trigger.IsBefore, "BEFORE", "AFTER"),
+					"action_reference_old_table", trigger.FormerTable, "action_reference_new_table", trigger.CurrentTable)
 			}
 		}
 	}
@@ -218,6 +237,10 @@ func (p *printer) formatRoutine(routine *catalog.Routine) string {
 	}
 	if routine.SearchPath != nil {
 		text += " SET search_path TO " + joinFormatted(routine.SearchPath, deparse.QuoteLiteral) + "\n"
+	}
+	for _, setting := range routine.Settings {
+		name, value, _ := strings.Cut(setting, "=")
+		text += " SET " + types.QuoteIdentifier(name) + " TO " + deparse.QuoteLiteral(value) + "\n"
 	}
 	delimiter := "$" + strings.ToLower(kind)
 	for strings.Contains(routine.Body, delimiter) {
@@ -284,8 +307,11 @@ func (p *printer) formatTriggerCondition(trigger *catalog.Trigger) string {
 }
 
 func (p *printer) formatTriggerAction(trigger *catalog.Trigger) string {
-	return "EXECUTE FUNCTION " + strings.TrimSuffix(formatRoutineReference(p.scope, p.scope.FindRoutineByOID(trigger.Routine), true), ")") +
-		joinFormatted(trigger.Arguments, deparse.QuoteLiteral) + ")"
+	name := "tsvector_update_trigger("
+	if routine := p.scope.FindRoutineByOID(trigger.Routine); routine != nil {
+		name = strings.TrimSuffix(formatRoutineReference(p.scope, routine, true), ")")
+	}
+	return "EXECUTE FUNCTION " + name + joinFormatted(trigger.Arguments, deparse.QuoteLiteral) + ")"
 }
 
 func (p *printer) formatTrigger(trigger *catalog.Trigger) string {
@@ -295,14 +321,16 @@ func (p *printer) formatTrigger(trigger *catalog.Trigger) string {
 		if trigger.Events&kind.event != 0 {
 			events = append(events, kind.name)
 		}
+		if kind.event == catalog.EventUpdate && trigger.Columns != nil {
+			names := formatColumnNames(table, trigger.Columns)
+			events[len(events)-1] += " OF " + names[1:len(names)-1]
+		}
 	}
 	text := "CREATE TRIGGER " + types.QuoteIdentifier(trigger.Name) + selectValue(trigger.IsBefore, " BEFORE ", " AFTER ") + strings.Join(events, " OR ")
-	if trigger.Columns != nil {
-		names := formatColumnNames(table, trigger.Columns)
-		text += " OF " + names[1:len(names)-1]
-	}
 	text += " ON " + selectValue(p.isPretty, p.scope.FormatRelation(table), p.scope.QualifyName(table.Schema, table.Name)) +
-		" FOR EACH " + selectValue(trigger.IsRowLevel, "ROW ", "STATEMENT ")
+		selectValue(trigger.FormerTable+trigger.CurrentTable != "", " REFERENCING", "") +
+		selectValue(trigger.FormerTable != "", " OLD TABLE AS "+types.QuoteIdentifier(trigger.FormerTable), "") +
+		selectValue(trigger.CurrentTable != "", " NEW TABLE AS "+types.QuoteIdentifier(trigger.CurrentTable), "") + " FOR EACH " + selectValue(trigger.IsRowLevel, "ROW ", "STATEMENT ")
 	if trigger.Condition != nil {
 		text += "WHEN (" + p.formatTriggerCondition(trigger) + ") "
 	}

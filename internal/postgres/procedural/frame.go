@@ -3,6 +3,7 @@ package procedural
 import (
 	"cmp"
 	"strconv"
+	"strings"
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
@@ -20,6 +21,9 @@ type frame struct {
 	// table is that of the trigger, or 0.
 	table     catalog.OID
 	variables variableStack
+	// transitionTables holds the variables of transitionTrigger, which is nil without any.
+	transitionTables  variableStack
+	transitionTrigger *catalog.Trigger
 	// outputs holds the indexes of the output parameters.
 	outputs []int
 	// rowCount is ROW_COUNT.
@@ -70,14 +74,15 @@ func (f *frame) declareParameters(arguments []query.Value) {
 	}
 }
 
-// runOuterBlock applies SET search_path, which also holds for the functions and triggers that the body runs.
-func (f *frame) runOuterBlock() (t transfer, err error) {
-	if f.routine.SearchPath == nil {
+// runOuterBlock applies the clauses SET, which also hold for the functions and triggers that the body runs.
+func (f *frame) runOuterBlock(settings []string) (t transfer, err error) {
+	if len(settings) == 0 {
 		return runBlock(f, &f.routine.block)
 	}
-	restore, err := f.runner.Host.SwitchSearchPath(f.routine.SearchPath)
+	name, value, _ := strings.Cut(settings[0], "=")
+	restore, err := f.runner.Host.SwitchSetting(name, value)
 	if err == nil {
-		t, err = runBlock(f, &f.routine.block)
+		t, err = f.runOuterBlock(settings[1:])
 	}
 	return t, cmp.Or(err, restore())
 }
@@ -102,7 +107,7 @@ func (f *frame) runBody() error {
 		defer func() { r.TriggerDepth-- }()
 	}
 	r.callDepth++
-	transfer, err := f.runOuterBlock()
+	transfer, err := f.runOuterBlock(f.routine.ListSettings())
 	r.callDepth--
 	defer f.memory.Release()
 	switch {

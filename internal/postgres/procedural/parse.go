@@ -49,7 +49,9 @@ func parseProgram(routine *catalog.Routine) (_ *program, err error) {
 			panic(cause)
 		}
 	}()
-	if routine.Language == catalog.LanguageSQL {
+	if routine.Aggregate != nil {
+		return &program{}, nil
+	} else if routine.Language == catalog.LanguageSQL {
 		return parseSQLBody(routine), nil
 	}
 	p, parsed := &parser{tokenReader: newTokenReader(routine.Body)}, &program{}

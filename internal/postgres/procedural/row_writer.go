@@ -67,7 +67,7 @@ func (w *rowWriter) fireBefore(triggers []*catalog.Trigger, event catalog.Trigge
 		} else if !isMet {
 			continue
 		}
-		returned, err := w.fireTrigger(call)
+		returned, err := w.fireTrigger(call, nil)
 		if returned == nil {
 			return nil, err
 		}
@@ -91,10 +91,17 @@ func (w *rowWriter) fireBefore(triggers []*catalog.Trigger, event catalog.Trigge
 
 func (w *rowWriter) queueAfter(triggers []*catalog.Trigger, event catalog.TriggerEvent, former, current []query.Value) error {
 	for _, trigger := range triggers {
+		call := firing{trigger, w.Table, event, former, current}
+		if trigger.FormerTable != "" || trigger.CurrentTable != "" {
+			if err := w.queueFiring(call); err != nil {
+				return err
+			}
+			last := &w.queue[len(w.queue)-1]
+			last.isSkipped, last.isTransition = true, true
+		}
 		if trigger.IsBefore || !trigger.IsRowLevel {
 			continue
 		}
-		call := firing{trigger, w.Table, event, former, current}
 		isMet, err := w.meetsCondition(call)
 		if isMet {
 			err = w.queueFiring(call)

@@ -37,11 +37,14 @@ type Host interface {
 	// ApplySettings makes the calls of set_config so far affect names, privileges and formats. The result of SaveSettings undoes that.
 	ApplySettings() error
 	SaveSettings() (restore func() error)
-	// SwitchSearchPath implements the clause SET search_path of a routine. restore must follow, even after an error.
-	SwitchSearchPath(schemaNames []string) (restore func() error, err error)
+	// SwitchSetting implements a clause SET of a routine. restore must follow, even after an error.
+	SwitchSetting(name, value string) (restore func() error, err error)
 	// SwitchRole makes the statement run as role, or as the session if that is 0.
 	SwitchRole(role catalog.OID) (previous catalog.OID, err error)
 }
+
+// RunnerSource is the builtin.Environment.Session of a statement that can call routines.
+type RunnerSource interface{ GetRunner() *Runner }
 
 const (
 	// maxCallDepth limits recursion. SQLite's own stack holds fewer calls from inside its statements.
@@ -79,6 +82,8 @@ type compiledRoutine struct {
 	resultType ir.Typed
 	// readsTriggerVariables is false if the body names no variable that starts with tg_.
 	readsTriggerVariables bool
+	// isInstance says that Routine has the types of one call instead of polymorphic ones.
+	isInstance bool
 }
 
 // Reset follows each statement of a client.
@@ -125,14 +130,19 @@ func (r *Runner) loadRoutine(oid catalog.OID) (*compiledRoutine, error) {
 	if err != nil {
 		return nil, err
 	}
-	compiled := &compiledRoutine{Routine: routine, program: parsed, signature: analyze.DescribeRoutine(scope.Database, routine)}
+	r.routines[oid] = compileRoutine(scope.Database, routine, parsed)
+	return r.routines[oid], nil
+}
+
+func compileRoutine(database *catalog.Database, routine *catalog.Routine, parsed *program) *compiledRoutine {
+	compiled := &compiledRoutine{Routine: routine, program: parsed, signature: analyze.DescribeRoutine(database, routine)}
 	if compiled.resultType = ir.NewTyped(compiled.signature.Result); len(compiled.signature.Columns) > 1 {
 		for _, column := range compiled.signature.Columns {
 			compiled.resultType.Fields = append(compiled.resultType.Fields, ir.Column{Typed: ir.NewTyped(column.Type), Name: column.Name})
 		}
 	}
-	compiled.readsTriggerVariables, r.routines[oid] = strings.Contains(strings.ToLower(routine.Body), "tg_"), compiled
-	return compiled, nil
+	compiled.readsTriggerVariables = routine.Result == types.Trigger.OID && strings.Contains(strings.ToLower(routine.Body), "tg_")
+	return compiled
 }
 
 // RunBlock implements DO.
@@ -157,8 +167,20 @@ func (r *Runner) callFunction(oid catalog.OID, arguments []query.Value) ([]byte,
 	if err != nil {
 		return nil, err
 	}
+	valueCount := len(routine.signature.ArgumentTypes)
+	if routine.Aggregate != nil {
+		valueCount = 1
+	}
+	if routine.signature.IsPolymorphic() {
+		if routine, err = r.instantiateRoutine(routine, arguments[valueCount:]); err != nil {
+			return nil, err
+		}
+	}
+	if routine.Aggregate != nil {
+		return r.foldRows(routine, arguments[0].Bytes())
+	}
 	f := r.newFrame(routine, 0)
-	if routine.IsStrict && slices.ContainsFunc(arguments[:len(routine.signature.ArgumentTypes)], isNull) {
+	if routine.IsStrict && slices.ContainsFunc(arguments[:valueCount], isNull) {
 		return f.getResults(), nil
 	}
 	f.declareParameters(arguments)

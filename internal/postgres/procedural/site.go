@@ -25,6 +25,8 @@ type siteKey struct {
 	origin          any
 	table           catalog.OID
 	searchPathIndex int
+	// transitionTrigger is that of the frame.
+	transitionTrigger *catalog.Trigger
 }
 
 // site is a compiled fragment.
@@ -133,6 +135,9 @@ func (f *frame) getScope() catalog.Scope {
 
 func (f *frame) compileSite(sql string, stack variableStack, c conversion) (*site, error) {
 	node, err := scan.Parse(sql)
+	if err == nil && f.transitionTables != nil {
+		err = addTransitionTables(node, sql, f.transitionTables)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +198,7 @@ func (f *frame) runCached(origin any, sql string, stack variableStack, c convers
 		return set, err
 	}
 	r.refreshCaches()
-	key := siteKey{origin, f.table, r.searchPathIndex}
+	key := siteKey{origin, f.table, r.searchPathIndex, f.transitionTrigger}
 	s := r.sites[key]
 	if s == nil || s.actorKey != r.Host.GetScope().Actor.GetKey() || !s.isValid(stack, c) {
 		if s, err = f.compileSite(sql, stack, c); err != nil {
@@ -309,7 +314,7 @@ func (f *frame) runCommand(c *command, converted conversion) (set resultSet, err
 	for index := 0; index < len(arguments) && err == nil; index++ {
 		arguments[index], err = f.evaluateAsVariable("$"+strconv.Itoa(index+1), c.arguments[index])
 	}
-	set.site = &site{}
+	set.site, arguments = &site{}, append(arguments, f.transitionTables...)
 	for sql, rest, _ := scan.CutStatement(script); sql != "" && err == nil; sql, rest, _ = scan.CutStatement(rest) {
 		if err = f.runner.Host.ApplySettings(); err != nil {
 			break
@@ -336,7 +341,7 @@ func (f *frame) resolveTypeName(typeName *fragment) (resolved ir.Typed, err erro
 		return resolved, err
 	}
 	scope := f.getScope()
-	key := siteKey{typeName, f.table, f.runner.searchPathIndex}
+	key := siteKey{typeName, f.table, f.runner.searchPathIndex, nil}
 	if cached, isCached := f.runner.typeNames[key]; isCached {
 		return cached, nil
 	}
@@ -355,7 +360,7 @@ func (f *frame) resolveTypeName(typeName *fragment) (resolved ir.Typed, err erro
 			resolved, err = analyze.ResolveType(analyze.Context{Scope: scope}, node.GetTypeCast().TypeName)
 		}
 	}
-	if err == nil {
+	if err == nil && !f.routine.isInstance {
 		f.runner.typeNames[key] = resolved
 	}
 	return resolved, err

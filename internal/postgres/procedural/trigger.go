@@ -33,6 +33,8 @@ type queuedFiring struct {
 	// key is set for a statement trigger, and isSkipped if the entry only records that the statement has handled it.
 	key       statementFiring
 	isSkipped bool
+	// isTransition marks a skipped entry that holds a row of the transition tables of its trigger.
+	isTransition bool
 }
 
 // triggerState belongs to one statement of a client.
@@ -91,11 +93,34 @@ func (r *Runner) fireQueuedTriggers(start int) error {
 		former, rest := types.CutRow(nil, r.queue[index].packed)
 		call.former = former
 		call.current, _ = types.CutRow(nil, rest)
-		if _, err := r.fireTrigger(call); err != nil {
+		if _, err := r.fireTrigger(call, r.queue[start:]); err != nil {
 			return err
 		}
 	}
 	r.truncateQueue(start)
+	return nil
+}
+
+// FireTruncateTriggers fires either the BEFORE or the AFTER triggers of tables.
+func (r *Runner) FireTruncateTriggers(tables []catalog.OID, isBefore bool) error {
+	r.writeDepth++
+	defer func() { r.writeDepth-- }()
+	for _, oid := range tables {
+		scope := r.Host.GetScope()
+		for _, trigger := range scope.ListFiredTriggers(oid, catalog.EventTruncate, nil) {
+			if trigger.IsBefore != isBefore {
+				continue
+			}
+			call := firing{trigger: trigger, table: scope.FindRelationByOID(oid), event: catalog.EventTruncate}
+			isMet, err := r.meetsCondition(call)
+			if isMet {
+				_, err = r.fireTrigger(call, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
@@ -148,7 +173,7 @@ func (r *Runner) meetsCondition(call firing) (bool, error) {
 	return err == nil && set.takeRow()[0].Integer() != 0, err
 }
 
-var eventNames = map[catalog.TriggerEvent]string{catalog.EventInsert: "INSERT", catalog.EventUpdate: "UPDATE", catalog.EventDelete: "DELETE"}
+var eventNames = map[catalog.TriggerEvent]string{catalog.EventInsert: "INSERT", catalog.EventUpdate: "UPDATE", catalog.EventDelete: "DELETE", catalog.EventTruncate: "TRUNCATE"}
 
 // declareTriggerVariables adds the variables whose names start with tg_.
 func (f *frame) declareTriggerVariables(call firing) error {
@@ -185,8 +210,14 @@ func (f *frame) declareTriggerVariables(call firing) error {
 }
 
 // fireTrigger returns the stored row that a BEFORE trigger for a row has returned, without a rowid, or else nil.
-func (r *Runner) fireTrigger(call firing) (row []query.Value, err error) {
-	routine, err := r.loadRoutine(call.trigger.Routine)
+// changes holds the entries of the queue that belong to the statement of an AFTER trigger.
+func (r *Runner) fireTrigger(call firing, changes []queuedFiring) (row []query.Value, err error) {
+	var routine *compiledRoutine
+	if call.trigger.Routine == catalog.TextSearchTriggerOID {
+		routine, err = r.loadBuiltInTrigger(call.trigger, call.table)
+	} else {
+		routine, err = r.loadRoutine(call.trigger.Routine)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -195,6 +226,9 @@ func (r *Runner) fireTrigger(call firing) (row []query.Value, err error) {
 		err = f.declareTriggerVariables(call)
 	}
 	if err == nil {
+		err = f.declareTransitionTables(call, changes)
+	}
+	if f.variables = append(f.variables, f.transitionTables...); err == nil {
 		err = f.runBody()
 	}
 	returned := f.returnedRow

@@ -150,7 +150,7 @@ func (r *Runner) handleStatementTriggers(action *lower.StatementTriggers) error 
 		}
 		isMet, err := r.meetsCondition(call)
 		if isMet && trigger.IsBefore {
-			_, err = r.fireTrigger(call)
+			_, err = r.fireTrigger(call, nil)
 		}
 		if err = cmp.Or(err, r.queueFiring(call)); err != nil {
 			return err

@@ -77,6 +77,9 @@ func (i *imports) Xgo_authorizer(_, action, first, second, database, _ int32) in
 	if i.isRowidFunctionCall(Action(action), argument) {
 		return int32(Deny)
 	}
+	if i.functions.postgres.isInsideEmbeddedQuery {
+		return codeOK
+	}
 	if observe := i.observers.observeAction; observe != nil {
 		observe(Action(action), i.memory.aliasString(first), argument)
 	}

@@ -33,6 +33,9 @@ type postgresState struct {
 	failure            *query.Error
 	// isFailurePending is set until failure has been returned.
 	isFailurePending bool
+	// idleQueries holds the statements of runEmbeddedQuery by text. They need no authorization.
+	idleQueries           map[string]*Statement
+	isInsideEmbeddedQuery bool
 	// SQLite's memory holds the indexes of these.
 	aggregations handleTable[builtin.Aggregation]
 	cursors      handleTable[rowCursor]
@@ -77,6 +80,7 @@ func (c *Conn) registerPostgresFunctions() (code int32) {
 	c.SetEnvironment(nil)
 	c.functions.postgres.call.FillRandom, c.functions.postgres.call.Sleep = c.config.Host.FillRandom, c.sleep
 	c.functions.postgres.call.Poll, c.functions.postgres.call.MeasureTree = c.pollFromFunction, c.measureTree
+	c.functions.postgres.call.RunQuery, c.functions.postgres.idleQueries = c.runEmbeddedQuery, map[string]*Statement{}
 	register := func(name string, create func(handle, name, argumentCount, flags, userData int32) int32, flags, userData int32) {
 		address := c.copyString(name)
 		code = max(code, create(c.handle, address, anyArgumentCount, flagInnocuous|flags, userData))

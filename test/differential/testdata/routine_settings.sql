@@ -30,3 +30,7 @@ CREATE FUNCTION keep_path() RETURNS text LANGUAGE sql SET search_path = '' AS $$
 SELECT keep_path();
 SHOW search_path;
 DO $$ BEGIN PERFORM set_config('transaction_read_only', 'on', true); INSERT INTO item VALUES (7); END $$;
+CREATE FUNCTION format_noon() RETURNS text LANGUAGE sql SET timezone = 'Asia/Tokyo' SET app.unit TO 5 SET search_path FROM CURRENT AS $$ SELECT '2026-01-01 12:00Z'::timestamptz::text || current_setting('app.unit') $$;
+SELECT format_noon(), '2026-01-01 12:00Z'::timestamptz::text;
+ALTER FUNCTION format_noon RESET timezone RESET search_path SET app.unit = 'kg';
+SELECT format_noon(), proconfig FROM pg_proc WHERE proname = 'format_noon';

@@ -1,0 +1,37 @@
+-- Aggregates and polymorphic functions of users.
+CREATE TABLE sample (grp int, n int, label text);
+INSERT INTO sample VALUES (1, 3, 'c'), (1, NULL, NULL), (1, 1, 'a'), (2, 5, 'e'), (2, 5, 'e'), (3, NULL, NULL);
+CREATE FUNCTION join_texts(text, text) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT CASE WHEN $2 IS NULL THEN $1 WHEN $1 IS NULL THEN $2 ELSE $1 || ', ' || $2 END $$;
+CREATE AGGREGATE group_concat(text) (SFUNC = join_texts, STYPE = text);
+SELECT grp, group_concat(label ORDER BY n), group_concat(DISTINCT label), group_concat(label) FILTER (WHERE n > 2) FROM sample GROUP BY grp ORDER BY 1;
+CREATE FUNCTION find_middle(int[]) RETURNS int LANGUAGE sql AS $$ SELECT v FROM unnest($1) v WHERE v IS NOT NULL ORDER BY 1 LIMIT 1 OFFSET cardinality($1) / 3 $$;
+CREATE AGGREGATE middle(int) (SFUNC = array_append, STYPE = int[], FINALFUNC = find_middle, INITCOND = '{}');
+CREATE AGGREGATE product(int) (SFUNC = int4mul, STYPE = int, INITCOND = 1);
+SELECT grp, middle(n), product(n) FROM sample GROUP BY grp HAVING product(n) > 0 ORDER BY product(n);
+SELECT middle(n), product(n), group_concat(label) FROM sample WHERE false;
+CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE STRICT AS $$ SELECT $1 $$;
+CREATE AGGREGATE first (SFUNC = keep_first, BASETYPE = anyelement, STYPE = anyelement);
+SELECT first(n ORDER BY n DESC), first(label ORDER BY label), first(n / 2.0 ORDER BY n) FROM sample;
+CREATE FUNCTION add_weighted(numeric, int, int) RETURNS numeric LANGUAGE plpgsql STRICT AS $$ BEGIN RETURN $1 + $2 * $3; END $$;
+CREATE AGGREGATE weigh(int, int) (SFUNC = add_weighted, STYPE = numeric, INITCOND = '0.0');
+CREATE VIEW weights AS SELECT weigh(grp, n) FROM sample;
+ALTER AGGREGATE weigh(int, int) RENAME TO weight;
+SELECT *, pg_get_viewdef('weights') FROM weights;
+DROP FUNCTION add_weighted;
+DROP AGGREGATE weight(int, int) CASCADE;
+COMMENT ON AGGREGATE product(int) IS 'The product';
+SELECT aggfnoid::text, aggtransfn::text, aggfinalfn::text, aggtranstype::regtype::text, agginitval, prokind FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid > 16383 ORDER BY 1;
+CREATE AGGREGATE wrong(int) (SFUNC = join_texts, STYPE = text);
+-- refused
+SELECT product(n) OVER (ORDER BY n) FROM sample;
+CREATE FUNCTION sort_array(anyarray) RETURNS anyarray LANGUAGE sql IMMUTABLE AS $$ SELECT ARRAY(SELECT unnest($1) ORDER BY 1) $$;
+CREATE FUNCTION list_twice(value anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql AS $$ DECLARE copy value%TYPE := value; BEGIN RETURN NEXT value; RETURN NEXT copy; END $$;
+CREATE FUNCTION describe(value anycompatible, other anycompatible, OUT larger anycompatible, OUT name text) LANGUAGE sql AS $$ SELECT greatest(value, other), pg_typeof(value)::text $$;
+SELECT sort_array(ARRAY[3, 1]), sort_array('{b,a}'::text[]), sort_array(NULL::date[]);
+SELECT * FROM list_twice(1.50), list_twice('x'::text) other, describe(1, 2.5);
+CREATE TABLE tagged (tags text[], UNIQUE (tags), CHECK (tags = sort_array(tags)));
+INSERT INTO tagged VALUES ('{a,b}');
+INSERT INTO tagged VALUES ('{b,a}');
+CREATE FUNCTION read_label(value record) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN value.label || value.n; END $$;
+SELECT read_label(sample) FROM sample ORDER BY 1;
+CREATE FUNCTION undetermined(int) RETURNS anyelement LANGUAGE sql AS 'SELECT 1';

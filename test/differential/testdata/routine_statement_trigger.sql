@@ -1,0 +1,47 @@
+-- Transition tables, triggers on TRUNCATE, and tsvector_update_trigger.
+CREATE TABLE account (id int PRIMARY KEY, unused int);
+CREATE TABLE entry (id int PRIMARY KEY, unused int, account int REFERENCES account ON DELETE CASCADE, amount numeric);
+ALTER TABLE entry DROP unused;
+CREATE TABLE log (id serial, note text);
+CREATE FUNCTION log_rows() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE total numeric; BEGIN
+  EXECUTE 'SELECT sum(amount) FROM changed' INTO total;
+  WITH sums AS (SELECT account, sum(amount) FROM changed GROUP BY 1) INSERT INTO log (note) SELECT concat_ws(' ', TG_OP, total, account, sum) FROM sums ORDER BY account;
+  IF NOT EXISTS (SELECT FROM changed) THEN INSERT INTO log (note) VALUES (TG_OP || ' of no rows'); END IF; RETURN NULL; END $$;
+CREATE FUNCTION log_differences() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO log (note) SELECT n::text || (n.amount - o.amount) FROM "Former" o JOIN latter n USING (id) ORDER BY id; RETURN NULL; END $$;
+CREATE TRIGGER inserted AFTER INSERT ON entry REFERENCING NEW TABLE AS changed EXECUTE FUNCTION log_rows();
+CREATE TRIGGER deleted AFTER DELETE ON entry REFERENCING OLD TABLE AS changed FOR EACH STATEMENT EXECUTE FUNCTION log_rows();
+CREATE TRIGGER updated AFTER UPDATE ON entry REFERENCING NEW TABLE AS latter OLD TABLE AS "Former" EXECUTE FUNCTION log_differences();
+CREATE TRIGGER wrong AFTER INSERT ON entry REFERENCING OLD TABLE AS changed EXECUTE FUNCTION log_rows();
+CREATE TRIGGER wrong BEFORE INSERT ON entry REFERENCING NEW TABLE AS changed EXECUTE FUNCTION log_rows();
+INSERT INTO account VALUES (1), (2), (3);
+INSERT INTO entry VALUES (1, 1, 1.5), (2, 1, 2), (3, 2, NULL), (4, 3, 4);
+UPDATE entry SET amount = amount * 2 WHERE id < 4;
+INSERT INTO entry VALUES (1, 1, 10), (5, 2, 5) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount;
+DO $$ BEGIN BEGIN INSERT INTO entry VALUES (6, 1, 6), (1, 1, 1); EXCEPTION WHEN unique_violation THEN INSERT INTO entry VALUES (7, 3, 7); END; END $$;
+MERGE INTO entry USING (VALUES (4), (8)) s (id) ON s.id = entry.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id, 3, 8);
+DELETE FROM account WHERE id < 3;
+DELETE FROM entry WHERE false;
+SELECT note FROM log ORDER BY id;
+CREATE FUNCTION log_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log (note) SELECT concat_ws(' ', TG_NAME, TG_WHEN, TG_OP, TG_TABLE_NAME, count(*)) FROM entry; RETURN NULL; END $$;
+CREATE TRIGGER first BEFORE TRUNCATE ON entry EXECUTE FUNCTION log_count();
+CREATE TRIGGER second AFTER UPDATE OF amount OR TRUNCATE ON entry EXECUTE FUNCTION log_count();
+ALTER TRIGGER second ON entry RENAME TO first;
+ALTER TRIGGER second ON entry RENAME TO last;
+TRUNCATE log;
+TRUNCATE account;
+TRUNCATE account CASCADE;
+SELECT note FROM log ORDER BY id;
+CREATE TABLE event (kind int, amount int, account int) PARTITION BY LIST (kind);
+CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1);
+CREATE TRIGGER inserted AFTER INSERT ON event REFERENCING NEW TABLE AS changed EXECUTE FUNCTION log_rows();
+INSERT INTO event VALUES (1, 10, 1);
+INSERT INTO event_1 VALUES (1, 20, 1);
+SELECT note FROM log ORDER BY id;
+CREATE TABLE film (id int, title varchar(20), summary text, words tsvector);
+CREATE TRIGGER words BEFORE INSERT OR UPDATE ON film FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', title, summary);
+INSERT INTO film VALUES (1, 'Ships of the', 'A sailing story'), (2, NULL, 'Only trains'), (3, NULL, NULL);
+UPDATE film SET words = 'kept' WHERE id = 2;
+UPDATE film SET title = 'Harbors' WHERE id = 3;
+SELECT id, words FROM film ORDER BY id;
+SELECT pg_get_triggerdef(oid), tgtype, tgoldtable, tgnewtable FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1;
