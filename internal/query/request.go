@@ -129,4 +129,7 @@ type Description struct {
 	ParameterTypes []uint32
 	// ReturnsRows is also set for a query without columns.
 	ReturnsRows bool
+	// SessionDefaults holds, as name=value, the settings with which a session of the user starts in a PostgreSQL database.
+	// It is set for a query without a Statement.SessionID. A later element prevails.
+	SessionDefaults []string
 }

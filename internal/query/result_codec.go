@@ -100,6 +100,9 @@ func AppendDescription(buffer []byte, description *Description) []byte {
 	if description.ReturnsRows || len(description.ParameterTypes) > 0 || hasTypeOIDs(description.Columns) {
 		buffer = appendOIDs(appendColumnTypes(buffer, description.Columns), description.ParameterTypes)
 		buffer = codec.AppendBool(buffer, description.ReturnsRows)
+		for _, setting := range description.SessionDefaults {
+			buffer = codec.AppendString(buffer, setting)
+		}
 	}
 	return buffer
 }
@@ -110,6 +113,9 @@ func ReadDescription(reader *codec.Reader) *Description {
 	if reader.Len() > 0 {
 		readColumnTypes(reader, description.Columns)
 		description.ParameterTypes, description.ReturnsRows = readOIDs(reader, nil), reader.ReadBool()
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		description.SessionDefaults = append(description.SessionDefaults, reader.ReadString())
 	}
 	return description
 }

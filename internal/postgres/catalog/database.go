@@ -21,6 +21,10 @@ type Database struct {
 	DefaultPrivileges    []DefaultPrivileges `json:"default_privileges,omitempty"`
 	Publications         []Publication       `json:"publications,omitempty"`
 
+	// SessionDefaults holds, as name=value, the settings of ALTER DATABASE under PublicRoleOID, and those of ALTER ROLE
+	// ... IN DATABASE under the role. It is shared too.
+	SessionDefaults map[OID][]string `json:"session_defaults,omitempty"`
+
 	objects map[OID]Object
 	names   map[objectName]Object
 	// dependents holds, sorted, the objects that reference each OID. The slices are shared between versions.
@@ -34,7 +38,7 @@ type Database struct {
 	// tablesByConstraint holds, sorted, the tables that have a constraint of each name. The slices are shared too.
 	tablesByConstraint map[string][]OID
 	schemaOIDs         []OID
-	// checkedTables holds, sorted, the tables for which Relation.HasCheckedConstraints is true.
+	// checkedTables holds, sorted, the tables for which Relation.HasCheckedConstraints is true, and the partitions with foreign keys.
 	checkedTables []OID
 	// temporarySchemas is keyed by Schema.SessionID.
 	temporarySchemas map[uint64]OID
@@ -168,7 +172,7 @@ func (d *Database) updateLists(object Object, update func([]OID, OID) []OID) {
 			d.temporarySchemas[object.SessionID] = oid
 		}
 	case *Relation:
-		if object.HasCheckedConstraints() {
+		if object.HasCheckedConstraints() || object.ListPartitionKeys() != nil {
 			d.checkedTables = update(d.checkedTables, oid)
 		}
 		for _, constraint := range object.Constraints {
@@ -304,7 +308,7 @@ func (d *Database) ListTablesWithConstraint(name string) (tables []*Relation) {
 	return tables
 }
 
-// HasCheckedConstraints reports whether that is true for any table.
+// HasCheckedConstraints reports whether package engine enforces any constraint.
 func (d *Database) HasCheckedConstraints() bool { return len(d.checkedTables) > 0 }
 
 // ListUserObjects yields the objects that are not the system's, in no order.

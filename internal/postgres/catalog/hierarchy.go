@@ -116,3 +116,28 @@ func (d *Database) ListStoredIndexes(table *Relation) (indexes []*Relation) {
 func (e *Expression) HasSameText(other *Expression) bool {
 	return e == other || e != nil && other != nil && e.SQL == other.SQL
 }
+
+// ListPartitionKeys returns the foreign keys of r if it is a partition.
+func (r *Relation) ListPartitionKeys() (keys []TableConstraint) {
+	for index := 0; index < len(r.Constraints) && r.Bound != nil; index++ {
+		if r.Constraints[index].ForeignKey != nil {
+			keys = append(keys, TableConstraint{r, &r.Constraints[index]})
+		}
+	}
+	return keys
+}
+
+// ListPartitionKeys returns the foreign keys that single partitions of table have.
+func (d *Database) ListPartitionKeys(table OID) (keys []TableConstraint) {
+	for _, oid := range d.checkedTables {
+		if partition := d.FindRelationByOID(oid); partition.Bound != nil && partition.Parents[0] == table {
+			keys = append(keys, partition.ListPartitionKeys()...)
+		}
+	}
+	return keys
+}
+
+// ListReferencingPartitionKeys returns the foreign keys of single partitions that reference table.
+func (d *Database) ListReferencingPartitionKeys(table OID) []TableConstraint {
+	return slices.DeleteFunc(d.ListReferencingKeys(table), func(key TableConstraint) bool { return key.Table.Bound == nil })
+}

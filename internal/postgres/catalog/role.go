@@ -32,6 +32,8 @@ type Role struct {
 	SkipsInheritance bool         `json:"skips_inheritance,omitempty"`
 	Memberships      []Membership `json:"memberships,omitempty"`
 	Comment          string       `json:"comment,omitempty"`
+	// SessionDefaults holds the settings of ALTER ROLE, as name=value.
+	SessionDefaults []string `json:"session_defaults,omitempty"`
 }
 
 // Membership makes a role a member of Group.
@@ -105,4 +107,13 @@ func (e *Editor) PutRole(role *Role) {
 func (e *Editor) DeleteRole(oid OID) {
 	e.Roles = Roles{e.Version, slices.DeleteFunc(slices.Clone(e.Roles.defined), func(role *Role) bool { return role.OID == oid })}
 	e.changedKeys[rolesKey] = true
+}
+
+// ListSessionDefaults returns the settings with which the sessions of user start, as name=value. A later one prevails.
+func (r Roles) ListSessionDefaults(database *Database, user string) []string {
+	role := r.FindByName(user)
+	if role == nil {
+		return database.SessionDefaults[PublicRoleOID]
+	}
+	return slices.Concat(database.SessionDefaults[PublicRoleOID], role.SessionDefaults, database.SessionDefaults[role.OID])
 }

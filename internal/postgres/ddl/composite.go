@@ -59,6 +59,7 @@ func alterAttributes(c *change, statement *ast.AlterTableStmt) string {
 		case ast.AlterTableType_AT_AddColumn:
 			checkColumnNameIsFree(composite, action.Def.GetColumnDef().Colname)
 			c.editRelation(oid, func(composite *catalog.Relation) { addAttribute(c, composite, action.Def.GetColumnDef()) })
+			checkCompositeColumns(c)
 		case ast.AlterTableType_AT_DropColumn:
 			if column := composite.FindColumn(action.Name); column != nil {
 				dropParts(c, []part{{oid: oid, column: column.Number}}, action.Behavior)
@@ -72,9 +73,26 @@ func alterAttributes(c *change, statement *ast.AlterTableStmt) string {
 				setColumnType(composite, column, typed)
 				column.Collation = resolveCollation(c, typed.Type, definition.CollClause.GetCollname())
 			})
+			checkCompositeColumns(c)
 		default:
 			refuse("ALTER TYPE with the action " + strings.TrimPrefix(action.Subtype.String(), "AT_"))
 		}
 	}
 	return "ALTER TYPE"
+}
+
+// checkCompositeColumns follows each statement. A stored record has the names and types of its fields, so only a type
+// that cannot change while a table uses it can be stored.
+func checkCompositeColumns(c *change) {
+	for oid := range c.changedOIDs {
+		relation := c.getRelation(oid)
+		if relation == nil || relation.Kind != catalog.KindTable && relation.Kind != catalog.KindComposite {
+			continue
+		}
+		for _, column := range relation.ListColumns() {
+			if owner, isRowType := c.Scope.FindOwner(column.Type).(*catalog.Relation); isRowType {
+				refuseIf(owner.Kind != catalog.KindComposite || owner == relation, "a column with the row type of a table or a view, or with its own type,")
+			}
+		}
+	}
 }

@@ -94,6 +94,7 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 		c.Scope.Database = c.editor.EditDatabase(c.before.OID)
 		c.Storage.UseDatabase(c.Scope.Database)
 		c.result.Tag = editCatalog(c, node)
+		checkCompositeColumns(c)
 		refreshPartitions(c)
 		if checkInheritance(c); c.Scope.TemporarySchema != 0 {
 			c.reportTemporarySchema()
@@ -171,6 +172,10 @@ func editCatalog(c *change, node *ast.Node) string {
 		return createRole(c, statement.CreateRoleStmt)
 	case *ast.Node_AlterRoleStmt:
 		return alterRole(c, statement.AlterRoleStmt)
+	case *ast.Node_AlterRoleSetStmt:
+		return alterRoleDefault(c, statement.AlterRoleSetStmt)
+	case *ast.Node_AlterDatabaseSetStmt:
+		return alterDatabaseDefault(c, statement.AlterDatabaseSetStmt)
 	case *ast.Node_DropRoleStmt:
 		return dropRoles(c, statement.DropRoleStmt)
 	case *ast.Node_GrantRoleStmt:

@@ -142,11 +142,10 @@ func attachPartition(c *change, parent *catalog.Relation, command *ast.Partition
 		joinParent(c, table, parent, command.Bound)
 		table.Constraints = slices.DeleteFunc(table.Constraints, func(own catalog.Constraint) bool {
 			refuseIf(own.IsCheckedAfterStatement(), "an exclusion constraint or a deferrable key on a partition")
-			refuseIf(own.ForeignKey != nil && !slices.ContainsFunc(parent.Constraints, func(inherited catalog.Constraint) bool {
+			return own.ForeignKey != nil && slices.ContainsFunc(parent.Constraints, func(inherited catalog.Constraint) bool {
 				return inherited.ForeignKey != nil && inherited.Index == own.Index && slices.Equal(inherited.Columns, own.Columns) &&
 					inherited.ForeignKey.OnDelete == own.ForeignKey.OnDelete && inherited.ForeignKey.OnUpdate == own.ForeignKey.OnUpdate
-			}), "a foreign key that only a partition has")
-			return own.ForeignKey != nil
+			})
 		})
 	})
 	for _, constraint := range parent.Constraints {
@@ -210,7 +209,7 @@ func checkPartitionAction(c *change, table *catalog.Relation, action *ast.AlterT
 		isDisabled := action.Subtype == ast.AlterTableType_AT_DisableTrigAll || action.Subtype == ast.AlterTableType_AT_DisableTrigUser
 		hasKeys := len(c.Scope.ListReferencingKeys(parent.OID)) > 0 || slices.ContainsFunc(parent.Constraints, func(key catalog.Constraint) bool { return key.ForeignKey != nil })
 		affectsKeys := action.Subtype == ast.AlterTableType_AT_EnableTrigAll || action.Subtype == ast.AlterTableType_AT_DisableTrigAll
-		refuseIf(affectsKeys && hasKeys && parent.SkipsForeignKeys != isDisabled ||
+		refuseIf(affectsKeys && (hasKeys && parent.SkipsForeignKeys != isDisabled || isDisabled && table.ListPartitionKeys() != nil) ||
 			slices.ContainsFunc(c.Scope.ListTriggers(parent.OID), func(trigger *catalog.Trigger) bool { return trigger.IsDisabled != isDisabled }),
 			"a state of triggers that only a partition has")
 		return false

@@ -83,7 +83,10 @@ func refreshInheritedConstraints(c *change, parent, partition *catalog.Relation)
 	}
 	for _, own := range former {
 		refuseIf(own.Kind == catalog.ConstraintNotNull && !own.IsInherited, "a NOT NULL constraint that only a partition has")
-		refuseIf(own.ForeignKey != nil || own.IsCheckedAfterStatement(), "a foreign key, an exclusion constraint or a deferrable key on a partition")
+		refuseIf(own.IsCheckedAfterStatement(), "an exclusion constraint or a deferrable key on a partition")
+		if own.ForeignKey != nil {
+			checkPartitionForeignKey(&own)
+		}
 		if !own.IsInherited || own.IsKey() {
 			partition.Constraints = append(partition.Constraints, own)
 		}

@@ -103,7 +103,6 @@ func setColumnType(table *catalog.Relation, column *catalog.Column, typed ir.Typ
 	if !typed.Type.IsSupported() {
 		checkError(typed.Type.NewUnsupportedError())
 	}
-	refuseIf(element.Kind == types.KindComposite && table.Kind != catalog.KindView, "a column of a composite type")
 	refuseIf(typed.Type != element && element.Base != nil && table.Kind == catalog.KindTable, "a column of an array of a domain")
 	column.Type, column.Modifier, column.DimensionCount = typed.Type.OID, typed.Modifier, 0
 	if typed.Type != element {

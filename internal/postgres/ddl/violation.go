@@ -208,6 +208,9 @@ func (v Violations) NewReferencedKeyError(constraint catalog.TableConstraint, ke
 
 // ValidateForeignKey scans the referencing table, and returns the error for the first row without a parent.
 func (v Violations) ValidateForeignKey(queryRow QueryRow, constraint catalog.TableConstraint) error {
+	if constraint.Table.Bound != nil {
+		return v.validatePartitionKey(queryRow, constraint)
+	}
 	var present, matches []string
 	for index, number := range constraint.Columns {
 		name := catalog.GetColumnStorageName(number)

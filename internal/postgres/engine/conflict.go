@@ -24,9 +24,27 @@ type conflictRecorder struct {
 	// copiedTable is the parent of the partition that COPY is writing, or 0.
 	copiedTable catalog.OID
 	// changedRowids is keyed by the OID of a table.
-	changedRowids map[catalog.OID][]int64
-	checkedTables map[*rowchange.Table]catalog.OID
-	searches      map[catalog.OID]*ddl.ConflictSearch
+	changedRowids        map[catalog.OID][]int64
+	removedKeys          []removedKey
+	checkedTables        map[*rowchange.Table]checkedTable
+	searches             map[catalog.OID]*ddl.ConflictSearch
+	partitionKeySearches map[catalog.OID]*ddl.PartitionKeySearch
+}
+
+// checkedTable has no OID unless the new rows of the table need a check.
+type checkedTable struct {
+	oid catalog.OID
+	// referencingKeys holds only those of partitions.
+	referencingKeys []catalog.TableConstraint
+}
+
+func (c *conflictRecorder) forgetSchema() {
+	c.checkedTables, c.searches, c.partitionKeySearches = nil, nil, nil
+}
+
+// needsRowChecks reports whether this package enforces a constraint on the new rows of table.
+func (e *Executor) needsRowChecks(table *catalog.Relation) bool {
+	return table.HasCheckedConstraints() || table.Partitioning != nil && e.names.scope.ListPartitionKeys(table.OID) != nil
 }
 
 func (v *ViolationRecorder) recordCheckedRow(change *rowchange.Change) {
@@ -34,21 +52,26 @@ func (v *ViolationRecorder) recordCheckedRow(change *rowchange.Change) {
 	if c.copiedTable != 0 && change.Operation == sqlite.ActionInsert && change.Table.Name == e.names.scope.FindRelationByOID(c.copiedTable).GetSource() {
 		c.addRowid(c.copiedTable, change.NewRowid)
 	}
-	if e.statement == nil || e.names.scope.Database == nil || !e.names.scope.HasCheckedConstraints() || c.isPaused || !change.HasSide(rowchange.New) {
+	if e.statement == nil || e.names.scope.Database == nil || !e.names.scope.HasCheckedConstraints() || c.isPaused {
 		return
 	}
-	oid, isKnown := c.checkedTables[change.Table]
+	checked, isKnown := c.checkedTables[change.Table]
 	if !isKnown {
-		if table := e.findStorage(change.Table.Name); table != nil && table.HasCheckedConstraints() {
-			oid = table.OID
+		if table := e.findStorage(change.Table.Name); table != nil {
+			if checked.referencingKeys = e.names.scope.ListReferencingPartitionKeys(table.OID); e.needsRowChecks(table) {
+				checked.oid = table.OID
+			}
 		}
 		if c.checkedTables == nil {
-			c.checkedTables = map[*rowchange.Table]catalog.OID{}
+			c.checkedTables = map[*rowchange.Table]checkedTable{}
 		}
-		c.checkedTables[change.Table] = oid
+		c.checkedTables[change.Table] = checked
 	}
-	if oid != 0 {
-		c.addRowid(oid, change.NewRowid)
+	if checked.oid != 0 && change.HasSide(rowchange.New) {
+		c.addRowid(checked.oid, change.NewRowid)
+	}
+	if change.HasSide(rowchange.Old) {
+		c.recordRemovedKeys(checked.referencingKeys, change)
 	}
 }
 
@@ -106,6 +129,11 @@ func (e *Executor) CheckConflicts() error { return e.checkChangedRows(false) }
 
 // checkChangedRows takes isApplication for the rows that a transaction at read committed has logged.
 func (e *Executor) checkChangedRows(isApplication bool) error {
+	if e.Violations.conflicts.removedKeys != nil {
+		if err := e.checkRemovedKeys(isApplication); err != nil {
+			return err
+		}
+	}
 	changed := e.Violations.conflicts.changedRowids
 	if changed == nil {
 		return nil
@@ -113,6 +141,11 @@ func (e *Executor) checkChangedRows(isApplication bool) error {
 	e.Violations.conflicts.changedRowids = nil
 	for _, oid := range slices.Sorted(maps.Keys(changed)) {
 		table := e.names.scope.FindRelationByOID(oid)
+		if table != nil && table.Partitioning != nil {
+			if err := e.checkReferencingRows(table, changed[oid], isApplication); err != nil {
+				return err
+			}
+		}
 		for index := 0; table != nil && index < len(table.Constraints); index++ {
 			if key := (catalog.TableConstraint{Table: table, Constraint: &table.Constraints[index]}); key.IsCheckedAfterStatement() {
 				if err := e.checkRows(key, changed[oid], isApplication); err != nil {
@@ -126,29 +159,42 @@ func (e *Executor) checkChangedRows(isApplication bool) error {
 
 func (e *Executor) checkRows(key catalog.TableConstraint, rowids []int64, isApplication bool) error {
 	for _, rowid := range slices.Backward(rowids) { // Of two new rows, the later one has the conflict.
-		violation, err := e.findConflict(key, rowid, !isApplication)
-		switch {
-		case err != nil:
+		if err := e.checkSuspect(key, deferredConflict{constraint: key.OID, rowid: rowid}, isApplication); err != nil {
 			return err
-		case violation == nil:
-		case isApplication:
-			return query.NewError(query.ClassConflict, "could not serialize access, because of a concurrent write: %s", violation.Message)
-		case !e.isDeferred(key.Constraint):
-			return violation
-		default: // The commit must then repeat the statement, and alone.
-			if err := e.requestAccess(AccessTransaction, "a write"); err != nil {
-				return err
-			}
-			e.transaction.conflicts = append(e.transaction.conflicts, deferredConflict{key.OID, rowid})
 		}
 	}
 	return nil
 }
 
-// deferredConflict is a row that had a conflict at the end of its statement.
+func (e *Executor) findSuspectedViolation(key catalog.TableConstraint, suspect deferredConflict, takesLock bool) (*query.Error, error) {
+	if key.ForeignKey != nil {
+		return e.findPartitionKeyViolation(key, suspect)
+	}
+	return e.findConflict(key, suspect.rowid, takesLock)
+}
+
+func (e *Executor) checkSuspect(key catalog.TableConstraint, suspect deferredConflict, isApplication bool) error {
+	switch violation, err := e.findSuspectedViolation(key, suspect, !isApplication); {
+	case violation == nil:
+		return err
+	case isApplication:
+		return query.NewError(query.ClassConflict, "could not serialize access, because of a concurrent write: %s", violation.Message)
+	case !e.isDeferred(key.Constraint) || suspect.removal.action == catalog.ActionRestrict:
+		return violation
+	}
+	// The commit must then repeat the statement, and alone.
+	if err := e.requestAccess(AccessTransaction, "a write"); err != nil {
+		return err
+	}
+	e.transaction.conflicts = append(e.transaction.conflicts, suspect)
+	return nil
+}
+
+// deferredConflict is a row that had a conflict at the end of its statement, or else a removed key.
 type deferredConflict struct {
 	constraint catalog.OID
 	rowid      int64
+	removal    removedKey
 }
 
 // checkDeferredConflicts checks the constraints that SET CONSTRAINTS has made immediate, or with isFinal all.
@@ -158,8 +204,10 @@ func (e *Executor) checkDeferredConflicts(isFinal bool) error {
 		if key.Constraint == nil || !isFinal && e.isDeferred(key.Constraint) {
 			continue
 		}
-		if violation, err := e.findConflict(key, deferred.rowid, false); violation != nil {
-			violation.SQLiteCode = codeUnique
+		if violation, err := e.findSuspectedViolation(key, deferred, false); violation != nil {
+			if violation.SQLiteCode = codeUnique; key.ForeignKey != nil {
+				violation.SQLiteCode = codeForeignKey
+			}
 			return violation
 		} else if err != nil {
 			return err

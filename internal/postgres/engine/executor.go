@@ -83,7 +83,7 @@ func (e *Executor) GetEnvironment() *builtin.Environment { return &e.environment
 func (e *Executor) ForgetSchema() {
 	e.catalog, e.names.key = nil, nil
 	e.Violations.forgetSchema()
-	e.Violations.conflicts.checkedTables, e.Violations.conflicts.searches = nil, nil
+	e.Violations.conflicts.forgetSchema()
 	clear(e.domainQueries)
 }
 
@@ -159,7 +159,11 @@ func (e *Executor) Describe(statement *query.Statement, inputs *Inputs) (*query.
 	case plan.compiledPlan == nil:
 		return &query.Description{ParameterTypes: slices.Clone(statement.ParameterTypes)}, nil
 	}
-	return &query.Description{Columns: plan.columns, ReturnsRows: plan.ReturnsRows, ParameterTypes: plan.listParameterTypes()}, nil
+	description := &query.Description{Columns: plan.columns, ReturnsRows: plan.ReturnsRows, ParameterTypes: plan.listParameterTypes()}
+	if statement.SessionID == 0 {
+		description.SessionDefaults = e.catalog.Roles.ListSessionDefaults(e.names.scope.Database, e.names.user)
+	}
+	return description, nil
 }
 
 // endStatement drops the references to the request.

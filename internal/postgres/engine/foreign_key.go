@@ -60,7 +60,7 @@ func (k *keyRecorder) Truncate(length int) {
 
 func listOwnKeys(table *catalog.Relation) (keys []catalog.TableConstraint) {
 	for index := range table.Constraints {
-		if constraint := &table.Constraints[index]; constraint.ForeignKey != nil && !table.SkipsForeignKeys {
+		if constraint := &table.Constraints[index]; constraint.ForeignKey != nil && !table.SkipsForeignKeys && table.Bound == nil {
 			keys = append(keys, catalog.TableConstraint{Table: table, Constraint: constraint})
 		}
 	}
@@ -326,7 +326,7 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	for _, key := range keys {
 		if statement.Deferred && !key.IsDeferrable {
 			return query.NewSQLError(sqlstate.WrongObjectType, `constraint "%s" is not deferrable`, key.Name)
-		} else if statement.Deferred && !key.IsInitiallyDeferred && key.ForeignKey != nil {
+		} else if statement.Deferred && !key.IsInitiallyDeferred && key.ForeignKey != nil && key.Table.Bound == nil {
 			return query.NewSQLError(sqlstate.FeatureNotSupported, `deferring constraint "%s", which is INITIALLY IMMEDIATE, is not supported`, key.Name).
 				WithHint("Declare the constraint INITIALLY DEFERRED.")
 		}

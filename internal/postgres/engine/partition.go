@@ -40,5 +40,5 @@ func (e *Executor) runCheckedCopy(statement *ast.CopyStmt, results query.ResultW
 
 // checksChangedRows reports whether the statement must pass the rows of table through SQLite, so that they are recorded.
 func (e *Executor) checksChangedRows(table *catalog.Relation) bool {
-	return table.HasCheckedConstraints() || table.OID == e.Violations.conflicts.copiedTable
+	return e.needsRowChecks(table) || table.OID == e.Violations.conflicts.copiedTable
 }

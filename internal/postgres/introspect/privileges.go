@@ -20,9 +20,13 @@ func init() {
 			if role.CanLogIn {
 				b.addRow("usename", role.Name, "usesysid", role.OID, "usecreatedb", role.CanCreateDatabases, "usesuper", role.IsSuperuser,
 					"userepl", role.OID == catalog.OwnerOID, "usebypassrls", role.OID == catalog.OwnerOID, "passwd", "********")
+				if role.SessionDefaults != nil {
+					b.setColumns("useconfig", role.SessionDefaults)
+				}
 			}
 		}
 	})
+	define("pg_db_role_setting", onCatalog, addSessionDefaults)
 	define("pg_auth_members", onCatalog, func(b *builder) {
 		for _, role := range b.session.GetCatalog().Roles.List() {
 			for _, membership := range role.Memberships {
@@ -96,6 +100,9 @@ func addRoles(b *builder) {
 		b.addRow("oid", role.OID, "rolname", role.Name, "rolsuper", role.IsSuperuser, "rolinherit", !role.SkipsInheritance, "rolcreaterole", isPredefined,
 			"rolcreatedb", role.CanCreateDatabases, "rolcanlogin", role.CanLogIn, "rolreplication", isPredefined, "rolconnlimit", -1,
 			"rolpassword", selectValue(b.table.Kind == catalog.KindView, "********", ""), "rolbypassrls", isPredefined)
+		if role.SessionDefaults != nil && b.table.Kind == catalog.KindView {
+			b.setColumns("rolconfig", role.SessionDefaults)
+		}
 	}
 }
 
@@ -325,4 +332,18 @@ func explodeACL(c *builtin.Call, arguments []query.Value) (builtin.RowSource, er
 		}
 	}
 	return iterateRows(rows), nil
+}
+
+func addSessionDefaults(b *builder) {
+	all := b.session.GetCatalog()
+	for _, role := range append(all.Roles.List(), &catalog.Role{OID: catalog.PublicRoleOID}) {
+		if role.SessionDefaults != nil {
+			b.addRow("setdatabase", 0, "setrole", role.OID, "setconfig", role.SessionDefaults)
+		}
+		for _, database := range all.ListDatabases() {
+			if defaults := database.SessionDefaults[role.OID]; defaults != nil {
+				b.addRow("setdatabase", database.OID, "setrole", role.OID, "setconfig", defaults)
+			}
+		}
+	}
 }

@@ -139,6 +139,8 @@ var postgresDefinitions = sharedDefinitions.extend(definitionTable{
 	"max_function_args":         {"", "100", nil},
 	"max_index_keys":            {"", "32", nil},
 	"max_prepared_transactions": {"", "0", nil},
+	"max_replication_slots":     {"", "64", nil},
+	"max_wal_senders":           {"", "64", nil},
 	"shared_preload_libraries":  {"", "", nil},
 	"wal_level":                 {"", "logical", nil},
 	"data_directory_mode":       {"", "0700", nil},

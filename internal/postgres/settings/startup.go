@@ -13,6 +13,8 @@ type Login struct {
 	Database, User string
 	// IsLeader is false on a node that presents itself as a hot standby.
 	IsLeader func() bool
+	// Defaults is query.Description.SessionDefaults.
+	Defaults []string
 }
 
 // New returns the settings for the parameters of a startup message, without user and database.
@@ -23,6 +25,12 @@ func New(login Login, parameters map[string]string) (*Settings, error) {
 	}
 	s.Current = s.newSnapshot(nil, nil)
 	s.initial = s.Current
+	for _, setting := range login.Defaults {
+		name, value, _ := strings.Cut(setting, "=")
+		if err := s.SetValue(strings.ToLower(name), value, false); err != nil {
+			return nil, err
+		}
+	}
 	values, err := parseOptions(parameters["options"])
 	if err != nil {
 		return nil, err

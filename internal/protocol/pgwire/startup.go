@@ -164,7 +164,7 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 			return err
 		}
 	}
-	database, err := c.selectDatabase(cmp.Or(parameters["database"], c.user))
+	database, defaults, err := c.selectDatabase(cmp.Or(parameters["database"], c.user))
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 	}
 	delete(parameters, "user")
 	delete(parameters, "database")
-	c.settings, err = settings.New(settings.Login{Database: database, User: c.user, IsLeader: c.server.node.IsLeader}, parameters)
+	c.settings, err = settings.New(settings.Login{Database: database, User: c.user, IsLeader: c.server.node.IsLeader, Defaults: defaults}, parameters)
 	if err != nil {
 		return convertToFatal(err)
 	}
@@ -189,12 +189,12 @@ func (c *connection) applyStartupParameters(parameters map[string]string) (err e
 
 // selectDatabase returns name if that database exists. Clients that are given no database send the user's name, which
 // stands for query.DefaultDatabase unless a database has it.
-func (c *connection) selectDatabase(name string) (string, error) {
+func (c *connection) selectDatabase(name string) (_ string, defaults []string, _ error) {
 	if name == query.DefaultDatabase {
-		return name, nil
+		return name, nil, nil
 	}
 	if err := cmp.Or(c.checkMembership(), c.authorizeUser(false)); err != nil {
-		return "", err
+		return "", nil, err
 	}
 	probe := query.Statement{SQL: "SELECT 1", Analysis: query.Analysis{IsKnown: true, Verb: query.VerbSelect}, Settings: query.NewSettings(name, c.user, nil)}
 	description, err := c.server.node.Describe(c.ctx, &probe) // It also checks the privilege CONNECT.
@@ -203,11 +203,11 @@ func (c *connection) selectDatabase(name string) (string, error) {
 	}
 	switch {
 	case err == nil:
-		return name, nil
+		return name, description.SessionDefaults, nil
 	case name == c.user && query.ConvertError(err).Code == sqlstate.InvalidCatalogName:
-		return query.DefaultDatabase, nil
+		return query.DefaultDatabase, nil, nil
 	default:
-		return "", convertToFatal(err)
+		return "", nil, convertToFatal(err)
 	}
 }
 

@@ -40,9 +40,30 @@ SELECT relkind, relnatts, typtype, obj_description(t.oid, 'pg_type') FROM pg_typ
 SELECT count(*) FROM information_schema.columns WHERE table_name = 'task';
 -- refused
 ALTER TYPE queue.task ADD ATTRIBUTE extra int;
--- refused
-CREATE TABLE holder (task queue.task);
 DROP TYPE queue.task;
 DROP TYPE queue.task CASCADE;
 SELECT count(*) FROM pg_proc WHERE proname IN ('new_job', 'list_priorities');
 SELECT * FROM first_job;
+CREATE TYPE unit AS ENUM ('kg', 't');
+CREATE TYPE weight AS (amount numeric(6,2), unit unit);
+CREATE TYPE cargo AS (label varchar(5), weight weight, sent timestamptz);
+CREATE TABLE load (id int PRIMARY KEY, weight weight NOT NULL DEFAULT (0, 'kg') CHECK ((weight).amount >= 0), cargo cargo UNIQUE, parts weight[]);
+INSERT INTO load VALUES (1, (1.005, 't'), ('ore', (2, 'kg'), '2026-01-01'), ARRAY[(1, 'kg')::weight, NULL]), (2, '(3,kg)', '(,"(,t)",)', '{"(4,t)"}');
+INSERT INTO load (id, cargo.label, cargo.weight.amount) VALUES (3, 'sand', 5);
+INSERT INTO load (id, weight) VALUES (4, (-1, 'kg'));
+INSERT INTO load (id, cargo) VALUES (4, ('timber', NULL, NULL));
+INSERT INTO load (id, cargo) VALUES (4, ('ore', (2.00, 'kg'), '2026-01-01'));
+UPDATE load SET weight.amount = (weight).amount + 1, parts[1].unit = 't' WHERE cargo IS NOT NULL OR weight > (2, 'kg')::weight;
+CREATE INDEX ON load (weight, ((cargo).label));
+ALTER TABLE load ADD tare weight DEFAULT (0.5, 'kg');
+ALTER TYPE unit RENAME VALUE 't' TO 'ton';
+SELECT *, (cargo).weight.unit, to_jsonb(cargo), cargo IS NULL FROM load ORDER BY weight, id;
+SELECT id, (weight).* FROM load WHERE weight = '(4,kg)'::weight;
+DROP TYPE weight;
+-- refused
+ALTER TYPE weight ADD ATTRIBUTE note text;
+-- refused
+CREATE TABLE history (former load);
+ALTER TABLE load ALTER tare TYPE text;
+DROP TYPE cargo CASCADE;
+SELECT * FROM load ORDER BY id;
