@@ -36,6 +36,8 @@ type compiledPlan struct {
 	target *catalog.Relation
 	// partition is the partition through which the write goes to target, or nil.
 	partition *catalog.Relation
+	// reportHistory is nil unless the report executor may run the plan. Unlike the rest, it changes.
+	reportHistory *reportHistory
 }
 
 // boundPlan is a plan with the literals of one text.
@@ -181,6 +183,7 @@ func (e *Executor) compileNode(node *ast.Node, sql string, literals []scan.Liter
 		return nil, err
 	}
 	plan := &compiledPlan{Plan: lowered, checksForeignKeys: canViolateForeignKey(analyzed)}
+	plan.reportHistory = newReportHistory(analyzed)
 	plan.defersForeignKeys = lowered.DefersForeignKeys && canDeferForeignKeys(analyzed)
 	if write := analyzed.Write; write != nil && len(write.With) == 0 {
 		if plan.target = write.Target.Relation; len(write.Views) > 0 && write.Views[len(write.Views)-1].Bound != nil {

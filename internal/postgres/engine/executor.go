@@ -25,6 +25,7 @@ import (
 type Executor struct {
 	// Violations must be subscribed to the row changes and the failed rows of a connection that can write.
 	Violations ViolationRecorder
+	Reports    Reports
 
 	connection  Connection
 	environment builtin.Environment
@@ -272,7 +273,9 @@ func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount
 	if err := e.convertDomainParameters(plan.ParameterTypes, inputs.Parameters); err != nil {
 		return 0, err
 	}
-	plan = e.SpecializePlan(plan, inputs)
+	if plan = e.SpecializePlan(plan, inputs); plan.reportHistory != nil {
+		return e.runQuery(plan, inputs, results)
+	}
 	if plan.IsWrite {
 		if err := e.requestAccess(AccessRows, plan.Verb); err != nil {
 			return 0, err

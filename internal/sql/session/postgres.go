@@ -27,6 +27,8 @@ type PostgresConfig struct {
 	IsNewCluster func() bool
 	// GetReplicationState is nil unless the session reads a version of the store.
 	GetReplicationState func() (index uint64, slots []change.Slot, err error)
+	// ReportHost is nil if all queries run in SQLite.
+	ReportHost engine.ReportHost
 	// IsWriter marks the session of the goroutine that seals batches.
 	IsWriter bool
 }
@@ -70,6 +72,7 @@ func (s *Session) getExecutor() *engine.Executor {
 	if state.executor == nil {
 		state.connection.session = s
 		state.executor = engine.NewExecutor(&state.connection)
+		state.executor.Reports.Host = state.config.ReportHost
 		if s.mode != ModeRead {
 			s.Changes.Subscribe(&state.executor.Violations)
 		}
