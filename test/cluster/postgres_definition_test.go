@@ -11,8 +11,8 @@ import (
 	"quorate/internal/harness/require"
 )
 
-// parcelSchema has the definitions that other code than a client's statement evaluates or enforces.
-const parcelSchema = `CREATE TYPE weight AS (amount numeric, unit text);
+// definitionSchema has the definitions that other code than a client's statement evaluates or enforces.
+const definitionSchema = `CREATE TYPE weight AS (amount numeric, unit text);
 CREATE FUNCTION sum_digits(code text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
 	BEGIN RETURN (SELECT sum(digit::int) FROM regexp_split_to_table(code, '') digit); END $$;
 CREATE TABLE port (id int PRIMARY KEY);
@@ -37,7 +37,7 @@ func TestDefinitionsHoldAfterConcurrentWritesAndARestore(t *testing.T) {
 		_, err := connection.Exec(f.ctx, sql)
 		return err
 	}
-	require.NoError(t, execute(first, parcelSchema))
+	require.NoError(t, execute(first, definitionSchema))
 
 	// Whichever side of a partition's foreign key commits second must fail.
 	require.NoError(t, execute(first, "BEGIN; INSERT INTO parcel VALUES (1, 2, '7')"))
