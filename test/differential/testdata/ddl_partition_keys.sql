@@ -1,6 +1,6 @@
 -- Foreign keys that only a partition has.
 CREATE TABLE queue (name text PRIMARY KEY, note text);
-CREATE TABLE job (id int, kind int, name text, fallback text) PARTITION BY LIST (kind);
+CREATE TABLE job (id int NOT NULL CHECK (id > 0), kind int, name text, fallback text) PARTITION BY LIST (kind);
 CREATE TABLE job_1 PARTITION OF job FOR VALUES IN (1);
 CREATE TABLE job_other PARTITION OF job DEFAULT;
 INSERT INTO queue VALUES ('a'), ('b'), ('c'), ('d');
@@ -21,7 +21,7 @@ DELETE FROM queue WHERE name = 'b';
 WITH added AS (INSERT INTO queue VALUES ('e')) INSERT INTO job VALUES (8, 1, 'e');
 TRUNCATE queue;
 DROP TABLE queue;
-CREATE TABLE job_2 (LIKE job);
+CREATE TABLE job_2 (LIKE job INCLUDING CONSTRAINTS);
 ALTER TABLE job_2 ADD CONSTRAINT deferred FOREIGN KEY (fallback) REFERENCES queue ON DELETE RESTRICT DEFERRABLE INITIALLY DEFERRED;
 ALTER TABLE job ATTACH PARTITION job_2 FOR VALUES IN (2);
 INSERT INTO job VALUES (9, 2, NULL, 'f');
@@ -36,6 +36,7 @@ BEGIN;
 DELETE FROM queue WHERE name = 'f';
 ROLLBACK;
 SELECT conrelid::regclass::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' ORDER BY 1;
+SELECT count(DISTINCT oid) FROM pg_constraint WHERE conrelid = 'job_1'::regclass AND contype <> 'n';
 -- refused
 ALTER TABLE job_other ADD FOREIGN KEY (fallback) REFERENCES queue ON DELETE CASCADE;
 ALTER TABLE queue ALTER note TYPE int USING 1;
