@@ -166,7 +166,9 @@ func (g *FreightGenerator) drawRestriction(sources []freightSource) string {
 // drawFrom returns a join of up to maxCount tables.
 func (g *FreightGenerator) drawFrom(maxCount int) (sql string, sources []freightSource) {
 	sources = []freightSource{g.drawSource()}
-	sql = sources[0].String()
+	if sql = sources[0].String(); g.hasChance(6) {
+		sql = "(SELECT * FROM " + sql + " WHERE " + g.drawRestriction(sources) + ") " + sources[0].alias
+	}
 	for range g.random.IntN(maxCount) {
 		source := g.drawSource()
 		if sql += g.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ") + source.String() + " ON " + g.drawJoinCondition(source, sources[len(sources)-1:]); g.hasChance(4) {

@@ -199,9 +199,9 @@ func hasPinnedLiteral(elements []ir.Expr) bool {
 	return isConstant && constant.Literal != nil && constant.Literal.IsPinned
 }
 
-func findOverload(name string, firstArgument *types.Type) *builtin.Function {
+func findOverload(name string, argumentTypes ...*types.Type) *builtin.Function {
 	overloads := builtin.FindFunctions(name)
-	function := overloads[slices.IndexFunc(overloads, func(f *builtin.Function) bool { return f.ArgumentTypes[0] == firstArgument })]
+	function := overloads[slices.IndexFunc(overloads, func(f *builtin.Function) bool { return slices.Equal(f.ArgumentTypes, argumentTypes) })]
 	if !function.IsSupported() {
 		panic(failure{function.NewUnsupportedError()})
 	}

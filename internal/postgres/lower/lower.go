@@ -22,6 +22,7 @@ func LowerStatement(statement *ir.Statement) (*Plan, error) {
 func lowerVariant(statement *ir.Statement, guardValues []query.Value, decided decisions) (*Plan, error) {
 	return catchFailure(func() *Plan {
 		plan := &Plan{Verb: "SELECT", ReturnsRows: true, Columns: statement.GetColumns(), ParameterTypes: statement.ParameterTypes}
+		optimize.FlattenSubqueries(statement)
 		optimize.Rewrite(statement, plan.newOracle(guardValues))
 		optimize.CorrelateGroupedJoins(statement)
 		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}

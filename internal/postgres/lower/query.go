@@ -113,15 +113,20 @@ func renderSetOperation(r *renderer, q *ir.Query, options queryOptions) string {
 	case operation.Operator == ir.Union:
 		return left + " UNION ALL " + right
 	}
-	// INTERSECT ALL and EXCEPT ALL make the duplicates of a row distinct by numbering them.
+	// INTERSECT ALL and EXCEPT ALL count the copies of a row on each side.
 	alias := r.newAlias()
 	columns, keys := listColumns(alias, 1, len(q.Columns)), make([]string, len(q.Columns))
 	for index, column := range q.Columns {
 		keys[index] = addCollation(columns[index], column.Type)
 	}
-	numbered := "SELECT " + formatTargets(keys) + ", row_number() OVER (" + formatClause("PARTITION BY", joinList(keys)) + ") FROM ("
-	return "SELECT " + formatOutputs(columns, q.Columns, options) + " FROM (" + numbered + left + ") AS " + alias + " " +
-		string(operation.Operator) + " " + numbered + right + ") AS " + alias + ") AS " + alias
+	copyCount := "sum(is_left) - sum(NOT is_left)"
+	if operation.Operator == ir.Intersect {
+		copyCount = "min(sum(is_left), sum(NOT is_left))"
+	}
+	counts := "SELECT " + formatTargets(columns) + ", " + copyCount + " AS copy_count FROM (SELECT *, 1 AS is_left FROM (" + left + ") UNION ALL SELECT *, 0 FROM (" +
+		right + ")) AS " + alias + formatClause("GROUP BY", joinList(keys)) + " HAVING copy_count > 0"
+	copies := findOverload("generate_series", types.Int8, types.Int8).FormatCall([]string{"1", alias + ".copy_count"}, []*types.Type{types.Int8, types.Int8})
+	return "SELECT " + formatOutputs(columns, q.Columns, options) + " FROM (" + counts + ") AS " + alias + " CROSS JOIN " + copies
 }
 
 // renderValuesList returns VALUES with its rows. renderValue receives the index of the column.
