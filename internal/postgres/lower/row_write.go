@@ -34,6 +34,8 @@ type RowWrite struct {
 	Triggers, UpdateTriggers []*catalog.Trigger
 	// TriggeredKeys holds the foreign keys whose actions fire triggers when a row is deleted or updated.
 	TriggeredKeys []catalog.TableConstraint
+	// InexactKeys holds those whose action SQLite skips if an update leaves an equal key.
+	InexactKeys []catalog.TableConstraint
 
 	// SelectSQL and DeleteSQL take a rowid, and InsertSQL the values of Columns. SelectSQL returns the stored row.
 	// InsertSQL and FormatUpdate return it only if its rowid or its generated columns are needed, since that is slow.
@@ -113,7 +115,8 @@ func needsRowWrite(p *planner, write *ir.Write, keepsFormerRows bool) bool {
 	readsFormerRow := write.Verb == ir.Insert && (write.Former != nil || keepsFormerRows && isUpsert(write) || slices.ContainsFunc(write.Target.Columns, isLockerColumn))
 	// SQLite inserts each row before it computes the next, which a stable function must not notice.
 	needsSnapshot := write.Verb == ir.Insert && len(write.Rows.Values) != 1 && findReadingRoutine(p, write, builtin.Stable) != nil
-	return write.Verb == ir.Merge || readsFormerRow || needsSnapshot || write.Latter != nil || firesTriggers(p, write) || computesEachRow(p, write)
+	return write.Verb == ir.Merge || readsFormerRow || needsSnapshot || write.Latter != nil || firesTriggers(p, write) || computesEachRow(p, write) ||
+		listInexactKeys(p, write) != nil
 }
 
 func isRowIDColumn(column ir.Column) bool { return column.Number == ir.RowIDNumber }
@@ -124,7 +127,7 @@ func isLockerColumn(column ir.Column) bool { return column.Number == ir.LockerNu
 func newRowWrite(p *planner, write *ir.Write, verb ir.Verb, options stagingOptions) *RowWrite {
 	table, event := write.Target.Relation, triggerEvents[verb]
 	w := &RowWrite{Table: table, Event: event, Triggers: listTriggers(p, write, event), TriggeredKeys: listTriggeredKeys(p, write, event),
-		HasOutput: write.Returning != nil || options.keepsFormerRows}
+		InexactKeys: listInexactKeys(p, write), HasOutput: write.Returning != nil || options.keepsFormerRows}
 	storedRow := joinList(append([]string{"rowid"}, listStoredValues(table, table.GetSource())...))
 	if w.HasOutput || mayUpdateTwice(write) || slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil }) {
 		w.returning = " RETURNING " + storedRow
