@@ -2,6 +2,7 @@ package btree
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -14,6 +15,8 @@ type Cursor struct {
 	// path has the page of the last search at each depth, and starts the index below which no later search ends.
 	path   [maxHeight + 1]*storedPage
 	starts [maxHeight + 1]int
+	// leafDepth is that of the last row that was found.
+	leafDepth int
 }
 
 // NewCursor returns a cursor before the first key of t.
@@ -21,9 +24,6 @@ func NewCursor(t Tree) *Cursor {
 	t.buffers = &pageBuffers{}
 	return &Cursor{tree: t}
 }
-
-// Rewind permits a search for any key.
-func (c *Cursor) Rewind() { clear(c.starts[:]) }
 
 func (c *Cursor) loadPage(number uint32, depth int) (page *storedPage, err error) {
 	if page = c.path[depth]; page == nil || page.number != number {
@@ -34,50 +34,79 @@ func (c *Cursor) loadPage(number uint32, depth int) (page *storedPage, err error
 	return page, err
 }
 
-// searchPage returns the index of the first cell for which compare is not negative.
-func (c *Cursor) searchPage(depth int, compare func(cell) (int, error)) (int, error) {
+// searchPage returns the index of the first cell for which isBefore is false.
+func (c *Cursor) searchPage(depth int, isBefore func(page *storedPage, index int) bool) int {
 	page, start := c.path[depth], c.starts[depth]
 	end, step := page.cellCount, 0
 	if start == 0 {
 		step = end
 	}
 	for start < end { // Near the previous result it gallops, and otherwise it bisects.
-		middle := min(start+step, (start+end)/2)
-		candidate, err := page.getCell(middle)
-		order := 0
-		if err == nil {
-			order, err = compare(candidate)
-		}
-		switch {
-		case err != nil:
-			return 0, err
-		case order < 0:
+		if middle := min(start+step, (start+end)/2); isBefore(page, middle) {
 			start, step = middle+1, 2*step+1
-		default:
+		} else {
 			end = middle
 		}
 	}
 	c.starts[depth] = start
-	return start, nil
+	return start
+}
+
+// getCellStart returns the cell at index and the rest of the page. It skips the child pointer of an interior page.
+func (p *storedPage) getCellStart(index int) []byte {
+	offset := int(binary.BigEndian.Uint16(p.content[p.headerOffset+p.kind.getHeaderBytes()+cellOffsetBytes*index:]))
+	if !p.kind.isLeaf() {
+		offset += pointerBytes
+	}
+	return p.content[min(offset, p.usableBytes):p.usableBytes]
+}
+
+// getRowid is the part of getCell that a search in a table needs.
+func (p *storedPage) getRowid(index int) int64 {
+	data, offset := p.getCellStart(index), 0
+	if p.kind.isLeaf() {
+		_, offset = readVarint(data, 0)
+	}
+	rowid, _ := readVarint(data, offset)
+	return int64(rowid)
+}
+
+// readEntry returns the record of the cell at index in a page of an index.
+func (t Tree) readEntry(p *storedPage, index int) ([]byte, error) {
+	const maxAlwaysLocalBytes = 100
+	if data := p.getCellStart(index); len(data) > 0 && data[0] <= maxAlwaysLocalBytes && int(data[0]) < len(data) {
+		return data[1:][:data[0]], nil
+	}
+	entry, err := p.getCell(index)
+	if err != nil {
+		return nil, err
+	}
+	return t.readRecord(entry)
 }
 
 func (c *Cursor) findRow(rowid int64) (_ cell, isFound bool, _ error) {
-	compare := func(candidate cell) (int, error) { return cmp.Compare(candidate.rowid, rowid), nil }
+	if leaf, next := c.path[c.leafDepth], c.starts[c.leafDepth]+1; leaf != nil && leaf.kind.isLeaf() && next < leaf.cellCount && leaf.getRowid(next) == rowid {
+		c.starts[c.leafDepth] = next
+		found, err := leaf.getCell(next)
+		return found, err == nil, err
+	}
+	isBefore := func(page *storedPage, index int) bool { return page.getRowid(index) < rowid }
 	for number, depth := c.tree.Root, 0; ; depth++ {
 		page, err := c.loadPage(number, depth)
-		index := 0
-		if err == nil {
-			index, err = c.searchPage(depth, compare)
-		}
-		switch {
-		case err != nil || page.kind.isLeaf() && index == page.cellCount:
+		if err != nil {
 			return cell{}, false, err
-		case page.kind.isLeaf():
+		}
+		switch index := c.searchPage(depth, isBefore); {
+		case !page.kind.isLeaf():
+			if number, err = page.getChild(index); err != nil {
+				return cell{}, false, err
+			}
+		case index == page.cellCount:
+			return cell{}, false, nil
+		default:
+			c.leafDepth = depth
 			found, err := page.getCell(index)
 			return found, err == nil && found.rowid == rowid, err
-		}
-		if number, err = page.getChild(index); err != nil {
-			return cell{}, false, err
 		}
 	}
 }
@@ -85,41 +114,38 @@ func (c *Cursor) findRow(rowid int64) (_ cell, isFound bool, _ error) {
 // ScanEntries passes the entries of an index to visit, from the first one for which isBefore is false, until visit returns
 // false. Neither may retain record.
 func (c *Cursor) ScanEntries(isBefore func(record []byte) bool, visit func(record []byte) bool) error {
-	_, err := c.scanEntries(c.tree.Root, 0, func(candidate cell) (int, error) {
-		record, err := c.tree.readRecord(candidate)
-		if err == nil && isBefore(record) {
-			return -1, nil
+	var searchError error
+	_, err := c.scanEntries(c.tree.Root, 0, func(page *storedPage, index int) bool {
+		record, err := c.tree.readEntry(page, index)
+		if err != nil {
+			searchError = err
 		}
-		return 0, err
+		return err == nil && isBefore(record)
 	}, visit)
-	return err
+	return cmp.Or(searchError, err)
 }
 
-// scanEntries starts at the first entry if compare is nil.
-func (c *Cursor) scanEntries(number uint32, depth int, compare func(cell) (int, error), visit func([]byte) bool) (continues bool, _ error) {
+// scanEntries starts at the first entry if isBefore is nil.
+func (c *Cursor) scanEntries(number uint32, depth int, isBefore func(*storedPage, int) bool, visit func([]byte) bool) (continues bool, _ error) {
 	page, err := c.loadPage(number, depth)
 	index := 0
-	if err == nil && compare != nil {
-		index, err = c.searchPage(depth, compare)
+	if err == nil && isBefore != nil {
+		index = c.searchPage(depth, isBefore)
 	}
-	for ; err == nil; index, compare = index+1, nil {
+	for ; err == nil; index, isBefore = index+1, nil {
 		if !page.kind.isLeaf() {
 			if number, err = page.getChild(index); err != nil {
 				break
 			}
-			if continues, err = c.scanEntries(number, depth+1, compare, visit); !continues {
+			if continues, err = c.scanEntries(number, depth+1, isBefore, visit); !continues {
 				break
 			}
 		}
 		if index == page.cellCount {
 			return true, nil
 		}
-		var entry cell
 		var record []byte
-		if entry, err = page.getCell(index); err == nil {
-			record, err = c.tree.readRecord(entry)
-		}
-		if err == nil && !visit(record) {
+		if record, err = c.tree.readEntry(page, index); err == nil && !visit(record) {
 			break
 		}
 	}

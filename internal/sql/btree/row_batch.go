@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 
 	"quorate/internal/query"
@@ -35,6 +36,8 @@ func measureField(serialType uint32) uint32 {
 type RowBatch struct {
 	// Rowids has an element for each row.
 	Rowids []int64
+	// IgnoresRowids permits any content of those elements.
+	IgnoresRowids bool
 
 	tree Tree
 	// data holds the record of defaults, pages up to pagesEnd, and then single records.
@@ -83,15 +86,16 @@ func (b *RowBatch) AddLeafRows(pageIndex, firstCell int) (nextCell int, _ error)
 	}
 	row := len(b.Rowids)
 	b.resize(row + cellCount - firstCell)
+	if b.IgnoresRowids && fieldCount == 0 {
+		return 0, nil
+	}
 	rowids, locations := b.Rowids, b.locations
 	for index := firstCell; index < cellCount; index, row = index+1, row+1 {
 		cellOffset := int(binary.BigEndian.Uint16(page[rightChildOffset+cellOffsetBytes*index:]))
-		payloadBytes, offset := readVarint(page, cellOffset)
-		rowid, offset := readVarint(page, offset)
-		rowids[row] = int64(rowid)
 		fields := locations[row*fieldCount:][:fieldCount]
-		if end := offset + int(uint32(payloadBytes)); end <= usableBytes && end-offset <= usableBytes-maxLocalMarginBytes {
-			if fieldCount == 0 || locateShortFields(fields, page[offset:end], uint32(start+offset)) {
+		if rowid, offset, payloadBytes := parseShortCell(binary.BigEndian.Uint64(page[cellOffset : cellOffset+8])); payloadBytes <= usableBytes-maxLocalMarginBytes {
+			if offset += cellOffset; offset+payloadBytes <= usableBytes && locateShortFields(fields, page[offset:offset+payloadBytes], uint32(start+offset)) {
+				rowids[row] = rowid
 				continue
 			}
 		}
@@ -99,12 +103,25 @@ func (b *RowBatch) AddLeafRows(pageIndex, firstCell int) (nextCell int, _ error)
 		if !isValid {
 			return 0, fmt.Errorf("%w: cell %d ends after a leaf of the table at page %d", fileformat.ErrMalformed, index, b.tree.Root)
 		}
-		if !b.locateFields(fields, start+offset, len(parsed.payload)) {
+		rowids[row] = parsed.rowid
+		if !b.locateFields(fields, start+cap(page)-cap(parsed.payload), len(parsed.payload)) {
 			b.resize(row + 1)
 			return (index + 1) % cellCount, b.appendRecord(fields, parsed, true)
 		}
 	}
 	return 0, nil
+}
+
+// parseShortCell takes the first 8 bytes of a leaf's cell, and decodes them without a branch that depends on the sizes.
+// payloadBytes is too large for a page if the size has more than 2 bytes or the rowid more than 5.
+func parseShortCell(word uint64) (rowid int64, payloadOffset, payloadBytes int) {
+	isLong := word >> 63
+	size := (word>>56&0x7f)<<(7*isLong) | word>>48&0xff&-isLong | (word>>55&isLong)<<16
+	word <<= 8 + 8*isLong
+	rowidBytes := uint64(bits.LeadingZeros64(^word&0x8080808080808080))/8 + 1
+	word >>= (64 - 8*rowidBytes) & 63
+	word = word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0x7f<<28)
+	return int64(word), int(1 + isLong + rowidBytes), int(size | (rowidBytes+2)>>3<<16)
 }
 
 // maxLocalMarginBytes is the part of a page that a payload without overflow pages cannot use.
