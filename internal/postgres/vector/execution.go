@@ -156,8 +156,8 @@ func (x *Execution) Close() {
 	x.memory.release(int(x.memory.usedBytes.Load()))
 }
 
-// CountWorkers returns the greatest number of tasks that run at once.
-func (x *Execution) CountWorkers() int { return len(x.workers) }
+// CountWorkers returns the number of tasks that would run at once now.
+func (x *Execution) CountWorkers() int { return min(len(x.workers), countUsableProcessors()) }
 
 func (x *Execution) createFile() File {
 	x.filesMutex.Lock()
@@ -183,13 +183,10 @@ func (x *Execution) runTasks(taskCount int, run func(w *worker, index int)) {
 	var startedCount atomic.Int64
 	runWorker := func(w *worker) {
 		mark := w.getMark()
-		defer w.pacer.stop()
+		w.pacer.acquirePermit()
+		defer w.pacer.releasePermit()
 		err := catchFailure(func() {
-			for w.pacer.start(func() bool { return startedCount.Load() >= int64(taskCount) }) {
-				index := int(startedCount.Add(1) - 1)
-				if index >= taskCount {
-					return
-				}
+			for index := int(startedCount.Add(1) - 1); index < taskCount; index = int(startedCount.Add(1) - 1) {
 				w.task, w.positionCount = firstTask+index, 0
 				w.checkProgress()
 				run(w, index)
@@ -202,8 +199,8 @@ func (x *Execution) runTasks(taskCount int, run func(w *worker, index int)) {
 		}
 	}
 	var group sync.WaitGroup
-	for index := 1; index < min(taskCount, len(x.workers)); index++ {
-		group.Go(func() { runWorker(x.workers[index]) })
+	for _, w := range x.workers[1:max(min(taskCount, len(x.workers), countUsableProcessors()), 1)] {
+		group.Go(func() { runWorker(w) })
 	}
 	runWorker(x.workers[0])
 	if group.Wait(); x.firstError.Load() != nil {

@@ -10,8 +10,8 @@ import (
 	"quorate/internal/sql/btree"
 )
 
-// The costs are in rows of a scan. A fetch costs less if its neighbor is on the same leaf.
-const seekCost, fetchCost = 16, 8
+// The costs are in rows of a scan. A row is near if it is probably on the leaf of the previous one.
+const seekCost, fetchCost, nearFetchCost, maxNearDistance = 10, 8, 2, 8
 
 // restriction is what the conditions of a scan and the filters of joins say about one field. It may admit more rows.
 type restriction struct {
@@ -162,18 +162,23 @@ func (i *indexSearch) estimateCost(x *Execution, s *Scan, maxCost float64) {
 		return
 	}
 	i.keys = i.last.listKeys()
-	cursor, count, matchCount := btree.NewCursor(i.tree), min(sampledKeyCount, len(i.keys)), 0
+	cursor, count, matchCount, matchCost := btree.NewCursor(i.tree), min(sampledKeyCount, len(i.keys)), 0, 0
+	var previousRowid int64
 	weight := float64(len(i.keys)) / float64(max(count, 1))
 	for index := range count {
 		key := i.keys[(2*index+1)*len(i.keys)/(2*count)]
-		i.visitEntries(cursor, key, key, func(int64) bool {
+		i.visitEntries(cursor, key, key, func(rowid int64) bool {
+			if matchCost += fetchCost; uint64(rowid-previousRowid) <= maxNearDistance {
+				matchCost += nearFetchCost - fetchCost
+			}
+			previousRowid = rowid
 			if matchCount++; matchCount%maxRowCount == 0 {
 				x.workers[0].checkProgress()
 			}
-			return weight*float64(matchCount*fetchCost) < maxCost
+			return weight*float64(matchCost) < maxCost
 		})
 	}
-	i.cost = float64(len(i.keys)*seekCost) + weight*float64(matchCount*fetchCost)
+	i.cost = float64(len(i.keys)*seekCost) + weight*float64(matchCost)
 }
 
 // visitEntries passes the rowids of the entries from lower to upper to visit, until that returns false.

@@ -1,48 +1,74 @@
 package vector
 
 import (
+	"math/bits"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/scheduler"
 	"quorate/internal/platform/timeutil"
 )
 
+// Workers use every processor of a node that is otherwise idle, and a part of them while it serves other requests.
+// journal/decisions/report-executor.md has the latencies with other values.
 const (
-	// yieldInterval is the longest that a short request waits for the processor of a worker.
-	yieldInterval = 100 * time.Microsecond
+	busyProcessorDivisor = 4
+	// A worker offers its processor to others after busyYieldInterval or idleYieldInterval.
+	busyYieldInterval, idleYieldInterval = 100 * time.Microsecond, 400 * time.Microsecond
 	// permitInterval is how long a worker keeps its permit.
 	permitInterval = 2 * time.Millisecond
+	// The node is busy if a task has started in minActiveCount of the last 32 periods of activityPeriod.
+	activityPeriod, minActiveCount = 2 * time.Millisecond, 16
 )
 
-// permits limits the running workers of all queries to the number of processors. Waiting workers get one in turn.
-var permits = sync.OnceValue(func() chan struct{} { return make(chan struct{}, scheduler.GetProcessorCount()) })
+// permitPools holds a semaphore for the workers of all queries on an idle node, and one for a busy node. Waiting
+// workers get a permit in turn.
+var permitPools = sync.OnceValue(func() map[bool]chan struct{} {
+	count := scheduler.GetProcessorCount()
+	return map[bool]chan struct{}{false: make(chan struct{}, count), true: make(chan struct{}, max(count/busyProcessorDivisor, 1))}
+})
+
+// activity is sampled by the workers.
+var activity struct {
+	sampleTime atomic.Int64
+	// history has a bit for each sample, the latest lowest.
+	history atomic.Uint32
+}
+
+// isNodeBusy takes the time of the monotonic clock.
+func isNodeBusy(now time.Duration) bool {
+	if previous := activity.sampleTime.Load(); now-time.Duration(previous) >= activityPeriod && activity.sampleTime.CompareAndSwap(previous, int64(now)) {
+		activity.history.Store(activity.history.Load()<<1 | uint32(convertBool(now-scheduler.GetActivityTime() < activityPeriod)))
+	}
+	return bits.OnesCount32(activity.history.Load()) >= minActiveCount
+}
+
+// countUsableProcessors returns the number of workers that can run now.
+func countUsableProcessors() int {
+	return cap(permitPools()[isNodeBusy(timeutil.ReadMonotonicClock())])
+}
 
 // pacer shares the processors between one worker, those of other queries, and short requests.
 type pacer struct {
-	hasPermit bool
+	// pool is nil, or the one from which the worker has a permit.
+	pool   chan struct{}
+	isBusy bool
 	// The times are those of the monotonic clock.
 	yieldTime, permitEndTime time.Duration
 }
 
-// start obtains a permit unless isDone.
-func (p *pacer) start(isDone func() bool) bool {
-	if isDone() {
-		return false
-	}
-	if !p.hasPermit {
-		permits() <- struct{}{}
-		p.hasPermit, p.permitEndTime = true, timeutil.ReadMonotonicClock()+permitInterval
-	}
-	return true
+func (p *pacer) acquirePermit() {
+	p.isBusy = isNodeBusy(timeutil.ReadMonotonicClock())
+	p.pool = permitPools()[p.isBusy]
+	p.pool <- struct{}{}
+	p.permitEndTime = timeutil.ReadMonotonicClock() + permitInterval
 }
 
-func (p *pacer) stop() {
-	if p.hasPermit {
-		<-permits()
-		p.hasPermit = false
-	}
+func (p *pacer) releasePermit() {
+	<-p.pool
+	p.pool = nil
 }
 
 // yield reports whether it was time to let others run.
@@ -51,12 +77,14 @@ func (p *pacer) yield() bool {
 	if now < p.yieldTime {
 		return false
 	}
-	if p.hasPermit && now > p.permitEndTime {
-		p.stop()
-		p.start(func() bool { return false })
+	if p.pool != nil && now > p.permitEndTime {
+		p.releasePermit()
+		p.acquirePermit()
 	}
 	runtime.Gosched()
 	scheduler.YieldProcessor()
-	p.yieldTime = timeutil.ReadMonotonicClock() + yieldInterval
+	if p.yieldTime = timeutil.ReadMonotonicClock() + busyYieldInterval; !p.isBusy {
+		p.yieldTime += idleYieldInterval - busyYieldInterval
+	}
 	return true
 }

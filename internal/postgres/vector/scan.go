@@ -49,7 +49,9 @@ func (s *Scan) newReader(columns []*Column) *tableReader {
 	for _, column := range columns {
 		fieldCount = max(fieldCount, s.getField(column)+1)
 	}
-	return &tableReader{RowBatch: btree.NewRowBatch(s.Table.tree, s.Table.Defaults[:fieldCount]), scan: s}
+	reader := &tableReader{RowBatch: btree.NewRowBatch(s.Table.tree, s.Table.Defaults[:fieldCount]), scan: s}
+	reader.IgnoresRowids = len(columns) == 0
+	return reader
 }
 
 func (s *Scan) run(x *Execution, r request, consume consumer) {
