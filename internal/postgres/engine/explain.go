@@ -87,7 +87,11 @@ func (e *Executor) runExplain(statement *ast.ExplainStmt, results query.ResultWr
 	root, steps := &planNode{Description: compiled.plan.Verb}, compiled.plan.Steps
 	inputs := &lower.Inputs{Context: &e.environment.Context}
 	if inputs.Parameters, err = compiled.plan.AppendParameters(nil, inputs.Context, e.statement.Parameters); err == nil { // GENERIC_PLAN has no values.
-		steps = e.SpecializePlan(boundPlan{compiledPlan: compiled.plan}, inputs).Steps
+		if reportNode := e.explainReport(boundPlan{compiledPlan: compiled.plan}, inputs); reportNode != nil {
+			root.Children, steps = []*planNode{reportNode}, nil
+		} else {
+			steps = e.SpecializePlan(boundPlan{compiledPlan: compiled.plan}, inputs).Steps
+		}
 	}
 	for index := range steps {
 		parent := root

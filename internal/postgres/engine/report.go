@@ -38,8 +38,9 @@ const (
 // The values of settings.ReportExecutor other than auto.
 const reportsNever, reportsAlways, reportsRequired = "never", "always", "required"
 
-// ReportHost is what the report executor needs of a connection whose statements read one immutable version.
+// ReportHost is what the report executor needs of a connection.
 type ReportHost interface {
+	IsAvailable() bool
 	// StartTrial makes SQLite interrupt the next statement after pollCount polls, and LimitTrial changes that count.
 	StartTrial(pollCount int)
 	LimitTrial(pollCount int)
@@ -83,6 +84,8 @@ type Reports struct {
 	trial      trialWriter
 }
 
+func (r *Reports) isAvailable() bool { return r.Host != nil && r.Host.IsAvailable() }
+
 func (e *Executor) getReportMode() string {
 	if r := &e.Reports; r.modeSource != e.statement.Settings {
 		r.mode, _ = settings.GetValue(e.statement.Settings, settings.ReportExecutor)
@@ -91,16 +94,13 @@ func (e *Executor) getReportMode() string {
 	return e.Reports.mode
 }
 
-// runQuery is runSteps for a plan with a reportHistory.
+// runQuery runs a plan with a reportHistory, which is not specialized yet.
 func (e *Executor) runQuery(plan boundPlan, inputs *lower.Inputs, results query.ResultWriter) (rowCount int64, _ error) {
 	history, mode := plan.reportHistory, e.getReportMode()
-	switch {
-	case mode == reportsNever:
-		return e.runSteps(plan, inputs, results)
-	case e.Reports.Host == nil && mode == reportsRequired:
+	if isAvailable := e.Reports.isAvailable(); !isAvailable && mode == reportsRequired {
 		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "%v a query in this transaction", report.ErrUnsupported)
-	case e.Reports.Host == nil:
-		return e.runSteps(plan, inputs, results)
+	} else if !isAvailable || mode == reportsNever {
+		return e.runSteps(e.SpecializePlan(plan, inputs), inputs, results)
 	}
 	isForced, shortPollCount := mode == reportsAlways || mode == reportsRequired, int(history.shortPollCount.Load())
 	if !isForced {
@@ -194,15 +194,21 @@ func (e *Executor) planReport(inputs *lower.Inputs) (*report.Plan, error) {
 // set, the first row lifts the limit.
 func (e *Executor) runTrial(plan boundPlan, inputs *lower.Inputs, results query.ResultWriter, pollCount int, holdsRows bool) (isDone bool, _ error) {
 	host, trial := e.Reports.Host, &e.Reports.trial
-	*trial = trialWriter{host: host, results: results, holdsRows: holdsRows}
 	host.StartTrial(pollCount)
-	_, err := e.runSteps(plan, inputs, trial)
-	pollCount, wasInterrupted := host.EndTrial()
-	ended := *trial
-	if *trial = (trialWriter{}); wasInterrupted || ended.hasOverflowed {
+	plan = e.SpecializePlan(plan, inputs) // Its probes are part of the trial.
+	probePollCount, wasInterrupted := host.EndTrial()
+	if wasInterrupted {
 		return false, nil
 	}
-	plan.reportHistory.recordRun(pollCount)
+	*trial = trialWriter{host: host, results: results, holdsRows: holdsRows}
+	host.StartTrial(pollCount - probePollCount)
+	_, err := e.runSteps(plan, inputs, trial)
+	pollCount, wasInterrupted = host.EndTrial()
+	ended := *trial
+	if *trial = (trialWriter{}); wasInterrupted && !ended.hasDelivered || ended.hasOverflowed {
+		return false, nil
+	}
+	plan.reportHistory.recordRun(probePollCount + pollCount)
 	if deliveryError := ended.deliverHeldRows(); deliveryError != nil {
 		return true, DeliveryError{deliveryError}
 	}
@@ -219,7 +225,7 @@ type trialWriter struct {
 	columns  []query.Column
 	held     []byte
 	// hasOverflowed says that rows were dropped, which ends the trial.
-	hasOverflowed bool
+	hasOverflowed, hasDelivered bool
 }
 
 // BeginRows implements query.ResultWriter.
@@ -228,6 +234,7 @@ func (t *trialWriter) BeginRows(columns []query.Column) error {
 		t.hasBegun, t.columns = true, columns
 		return nil
 	}
+	t.hasDelivered = true
 	t.host.LimitTrial(math.MaxInt)
 	return t.results.BeginRows(columns)
 }
@@ -265,7 +272,7 @@ func (t *trialWriter) deliverHeldRows() error {
 // explainReport returns nil if SQLite would run plan. It makes the trial to find out.
 func (e *Executor) explainReport(plan boundPlan, inputs *lower.Inputs) *planNode {
 	mode := e.getReportMode()
-	if plan.reportHistory == nil || e.Reports.Host == nil || mode == reportsNever {
+	if plan.reportHistory == nil || !e.Reports.isAvailable() || mode == reportsNever {
 		return nil
 	}
 	isForced := mode == reportsAlways || mode == reportsRequired

@@ -160,7 +160,7 @@ func (p *planner) compileNode(expression ir.Expr, t *types.Type) vector.Expressi
 	case *ir.Quantified:
 		return p.compileQuantified(node)
 	case *ir.Subquery:
-		if node.Kind != ir.SubqueryScalar || node.Source.Query.GetUsage().FreeSources != nil {
+		if node.Kind != ir.SubqueryScalar || isCorrelated(node) {
 			refuse("a subquery in this position")
 		}
 		return p.compileScalarQuery(node)

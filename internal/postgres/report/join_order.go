@@ -171,7 +171,12 @@ func (g *joinGraph) chooseStep() (best func()) {
 	for index, r := range g.relations {
 		for position, t := range g.terms {
 			if r.hasSources(t.sources) {
-				offer(r.rowCount*semiJoinSelectivity, func() {
+				// A correlated subquery reads rows for each row of r, so other joins reduce those first.
+				rowCount := r.rowCount
+				if !ir.Contains(t.expression, isCorrelated) {
+					rowCount *= semiJoinSelectivity
+				}
+				offer(rowCount, func() {
 					g.terms, g.relations[index] = slices.Delete(g.terms, position, position+1), g.applySubqueryTerm(r, t.expression)
 				})
 			}

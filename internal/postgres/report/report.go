@@ -24,7 +24,8 @@ func IsCandidate(statement *ir.Statement) bool {
 			if call, isCall := expression.(*ir.Call); isCall {
 				isExcluded = isExcluded || call.Function.Volatility == builtin.Volatile || call.Function.IsRoutine()
 			}
-			isExcluded = isExcluded || ir.IsDomainCast(expression)
+			aggregate, _ := expression.(*ir.Aggregate)
+			isExcluded = isExcluded || ir.IsDomainCast(expression) || aggregate != nil && aggregate.Function.IsRoutine()
 			return !isExcluded
 		},
 		VisitSource: func(source *ir.Source) {

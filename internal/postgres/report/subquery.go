@@ -13,10 +13,15 @@ import (
 
 var errSeveralRows = errors.New("a scalar subquery has more than one row")
 
+func isCorrelated(expression ir.Expr) bool {
+	subquery, isSubquery := expression.(*ir.Subquery)
+	return isSubquery && subquery.Source.Query.GetUsage().FreeSources != nil
+}
+
 // isJoined reports whether expression is a subquery that is no constant.
 func isJoined(expression ir.Expr) bool {
 	subquery, isSubquery := expression.(*ir.Subquery)
-	return isSubquery && (subquery.Kind != ir.SubqueryScalar || subquery.Source.Query.GetUsage().FreeSources != nil)
+	return isSubquery && (subquery.Kind != ir.SubqueryScalar || isCorrelated(subquery))
 }
 
 func needsJoin(expression ir.Expr) bool { return ir.Contains(expression, isJoined) }
@@ -108,11 +113,10 @@ func (p *planner) joinQuantifiedQuery(outer relation, subquery *ir.Subquery, kin
 	source, q := subquery.Source, subquery.Source.Query
 	var inner relation
 	var terms []ir.Expr
-	isCorrelated := q.GetUsage().FreeSources != nil
 	switch {
 	case subquery.Kind == ir.SubqueryArray:
 		refuse("ARRAY with a subquery")
-	case !isCorrelated:
+	case !isCorrelated(subquery):
 		inner, p.cost.canEndEarly = p.planSource(source, nil), p.cost.canEndEarly || subquery.Kind == ir.SubqueryExists
 	default:
 		if inner, terms = p.splitCorrelation(q); q.Select.IsGrouped || q.Limit != nil && (subquery.Kind != ir.SubqueryExists || p.evaluateCount(q.Limit, 1) == 0) {
@@ -135,7 +139,7 @@ func (p *planner) joinQuantifiedQuery(outer relation, subquery *ir.Subquery, kin
 			kind = map[joinKind]joinKind{semiJoin: antiJoin, antiJoin: semiJoin, markJoin: markJoin}[kind]
 		}
 		if kind != semiJoin && slices.ContainsFunc(pairs, func(pair ir.Expr) bool { return p.mayBeNull(pair) }) {
-			if keys, others := splitKeys(pairs, inner.sources); isCorrelated || len(keys) != 1 || others != nil {
+			if keys, others := splitKeys(pairs, inner.sources); isCorrelated(subquery) || len(keys) != 1 || others != nil {
 				refuse("this use of a comparison with a subquery that can be NULL")
 			}
 			kind = membershipJoin

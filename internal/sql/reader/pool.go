@@ -43,6 +43,8 @@ func NewPool(source *database.Database, readerCount int) *Pool {
 		r := &reader{pool: pool}
 		r.connection = source.NewConnection(session.ModeRead, r.superviseQuery, r.checkCanceled)
 		r.connection.ReloadsSchema = true
+		r.reports = database.ReportHost{Connection: r.connection, PrepareReport: r.prepareReport}
+		r.connection.Config.Postgres.ReportHost = &r.reports
 		pool.readers = append(pool.readers, r)
 	}
 	return pool

@@ -92,6 +92,7 @@ type reader struct {
 	isInUse    atomic.Bool
 	pool       *Pool
 	connection *database.Connection
+	reports    database.ReportHost
 	queryState
 	_ cpu.CacheLinePad
 }
@@ -152,6 +153,9 @@ func (r *reader) checkCanceled() *query.Error {
 
 // superviseQuery cancels the query when required, and keeps long queries from starving short ones.
 func (r *reader) superviseQuery() *query.Error {
+	if err := r.reports.CountPoll(); err != nil {
+		return err
+	}
 	r.pollCount++
 	r.pollsSinceLastRow++
 	if r.pollCount == maxPollsOnWorker {
@@ -165,6 +169,14 @@ func (r *reader) superviseQuery() *query.Error {
 		runtime.Gosched()
 		// A query that streams rows is paced by its consumer, and must hold no permit while blocked.
 		r.isComputing = r.pollsSinceLastRow >= pollsPerTimeSlice && r.pool.computingQueries.Acquire(r.ctx, 1) == nil
+	}
+	return r.checkCanceled()
+}
+
+// prepareReport leaves the sharing of the processors to the report executor.
+func (r *reader) prepareReport() *query.Error {
+	if r.stopComputing(); !r.markLong() {
+		return errTooManyLongQueries
 	}
 	return r.checkCanceled()
 }
