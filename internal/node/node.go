@@ -219,7 +219,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if !errors.Is(err, raft.ErrRolledBack) && !errors.Is(err, raftlog.ErrCorrupt) {
 		return err
 	}
-	if eraseError := n.identity.EraseLineage(err.Error()); eraseError != nil {
+	if eraseError := n.identity.EraseLineageAfter(err); eraseError != nil {
 		return errors.Join(err, eraseError)
 	}
 	return fmt.Errorf("%w: %w", ErrReopenRequired, err)
