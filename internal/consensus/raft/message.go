@@ -154,7 +154,7 @@ type Message struct {
 	Health     *HealthFields
 	Fence      *membership.Fence
 	History    HistoryFields
-	// Counter is set in a health message, and Echo in the kinds that carriesEcho selects.
+	// Counter is set in a health message and an append, and Echo in the kinds that carriesEcho selects.
 	Counter, Echo PairCounter
 
 	Kind               MessageKind

@@ -30,7 +30,7 @@ func (m *Message) selectWireFields() wireFields {
 		received, match, flags[3] = &m.LeaderIncarnation[0], &m.LeaderIncarnation[1], &m.HasLeader
 		commit, retain, applied = &m.History.Timeline.ID, &m.History.Timeline.StartIndex, &m.History.Age
 	case MessageAppend:
-		flags[2] = &m.IsInvitation
+		flags[2], applied, trailer = &m.IsInvitation, &m.Counter.ID, &m.Counter.Value
 	case MessageHeartbeat:
 		previous, trailer, flags[1], addresses = &m.Acknowledged, &m.SilenceMilliseconds, &m.HasResolvedStalls, &m.SnapshotSources
 		lastIndex, lastTerm, applied = &m.Standby.Incarnation[0], &m.Standby.Incarnation[1], &m.Standby.AbsenceMilliseconds
@@ -47,7 +47,7 @@ func (m *Message) selectWireFields() wireFields {
 	}
 	previousIndex, previousTerm := (*uint64)(&previous.Index), (*uint64)(&previous.Term)
 	switch {
-	case m.Kind == MessageProbe:
+	case m.Kind == MessageProbe || m.Kind == MessageAppend || m.Kind == MessageHeartbeat:
 		received, match = &m.Echo.ID, &m.Echo.Value
 	case m.Kind.IsHealth():
 		received, match = &m.Counter.ID, &m.Counter.Value

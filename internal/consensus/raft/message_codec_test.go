@@ -75,6 +75,8 @@ func TestMessageEncodingKeepsEveryEncodedField(t *testing.T) {
 		Message{Kind: MessageFence, Fence: &membership.Fence{ReplacedID: membership.ClusterID{1}, SuccessorID: membership.ClusterID{2}}},
 		Message{Kind: MessageProbeReply, History: HistoryFields{Timeline: membership.Timeline{ID: 1, StartIndex: 2}, Age: 3}, Echo: PairCounter{4, 5}},
 		Message{Kind: MessageProbe, Previous: Position{1, 2}, Echo: PairCounter{3, 4}}, Message{Kind: MessageAcknowledge, Match: 1, Echo: PairCounter{2, 3}},
+		Message{Kind: MessageAppend, Previous: Position{1, 2}, Counter: PairCounter{3, 4}, Echo: PairCounter{5, 6}},
+		Message{Kind: MessageHeartbeat, Acknowledged: Position{1, 2}, Echo: PairCounter{3, 4}},
 		Message{Kind: MessageHealthReply, Counter: PairCounter{1, 2}, Echo: PairCounter{3, 4}, Health: &HealthFields{Report: []byte{5}}},
 	)
 	for _, expected := range examples {
