@@ -273,9 +273,10 @@ func (e *Executor) runPlan(plan boundPlan, results query.ResultWriter) (rowCount
 	if err := e.convertDomainParameters(plan.ParameterTypes, inputs.Parameters); err != nil {
 		return 0, err
 	}
-	if plan = e.SpecializePlan(plan, inputs); plan.reportHistory != nil {
+	if plan.reportHistory != nil {
 		return e.runQuery(plan, inputs, results)
 	}
+	plan = e.SpecializePlan(plan, inputs)
 	if plan.IsWrite {
 		if err := e.requestAccess(AccessRows, plan.Verb); err != nil {
 			return 0, err
