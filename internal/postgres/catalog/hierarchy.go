@@ -16,6 +16,8 @@ type Partitioning struct {
 	// Strategy is pg_partitioned_table.partstrat: l for LIST, or r for RANGE.
 	Strategy string `json:"strategy"`
 	Columns  []int  `json:"columns"`
+	// IndexStorage is that of a hidden index on the key, or 0 if an index of the table starts with the key.
+	IndexStorage OID `json:"index_storage,omitempty"`
 }
 
 // PartitionBound is the FOR VALUES clause of a partition. It has no values for DEFAULT.

@@ -249,6 +249,7 @@ func refreshPartitions(c *change) {
 			for _, partition := range c.Scope.ListChildren(oid) {
 				refreshPartition(c, parent, partition)
 			}
+			refreshKeyIndex(c, c.getRelation(oid))
 		}
 	}
 }

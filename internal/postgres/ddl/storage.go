@@ -79,6 +79,9 @@ func storeChanges(c *change) {
 		changed := relationChange{cmp.Or(c.before.FindRelationByOID(oid), &catalog.Relation{}), cmp.Or(c.getRelation(oid), &catalog.Relation{})}
 		kind := cmp.Or(changed.before.Kind, changed.after.Kind)
 		s.relations[kind] = append(s.relations[kind], changed)
+		if index := changed.getKeyIndexChange(); index.before.Storage != index.after.Storage {
+			s.relations[catalog.KindIndex] = append(s.relations[catalog.KindIndex], index)
+		}
 	}
 	s.checkPendingViolations()
 	s.storeSequences()

@@ -225,9 +225,12 @@ func (w *rowWriter) updateRow(triggers []*catalog.Trigger, rowid query.Value, as
 	for position, number := range assigned {
 		proposed[number] = values[position]
 	}
+	w.copyGeneratedValues(proposed, w.fillRow(nil)) // They are computed after the triggers.
 	if proposed, err = w.fireBefore(triggers, catalog.EventUpdate, former, proposed); proposed == nil {
 		return nil, nil, err
 	}
+	proposed = slices.Clone(proposed) // A trigger may have returned OLD.
+	w.copyGeneratedValues(proposed, former)
 	var numbers []int
 	arguments, isChanged := []query.Value{rowid}, func(number int) bool { return !areIdentical(former[number], proposed[number]) }
 	for index := range w.Table.Columns {
@@ -243,7 +246,18 @@ func (w *rowWriter) updateRow(triggers []*catalog.Trigger, rowid query.Value, as
 	if current, err = w.queryRow(w.FormatUpdate(numbers), proposed, arguments...); current == nil {
 		return nil, nil, err
 	}
+	if err := w.runInexactActions(former, current); err != nil {
+		return nil, nil, err
+	}
 	return former, current, w.queueAfter(triggers, catalog.EventUpdate, former, current)
+}
+
+func (w *rowWriter) copyGeneratedValues(target, source []query.Value) {
+	for index := range w.Table.Columns {
+		if w.Table.Columns[index].Generated != nil {
+			target[1+index] = source[1+index]
+		}
+	}
 }
 
 func (w *rowWriter) deleteRow(rowid query.Value) (former []query.Value, err error) {
@@ -262,7 +276,7 @@ func (w *rowWriter) deleteRow(rowid query.Value) (former []query.Value, err erro
 	}
 	w.deletions = append(w.deletions, key)
 	for index := 0; index < len(w.TriggeredKeys) && err == nil; index++ {
-		err = w.runDeleteAction(w.TriggeredKeys[index], former)
+		_, err = w.runKeyAction(w.TriggeredKeys[index], former, true) // SQLite's own action would fire no trigger.
 	}
 	if w.deletions = w.deletions[:len(w.deletions)-1]; err != nil {
 		return nil, err
@@ -271,26 +285,6 @@ func (w *rowWriter) deleteRow(rowid query.Value) (former []query.Value, err erro
 		return nil, err
 	}
 	return former, w.queueAfter(w.Triggers, catalog.EventDelete, former, nil)
-}
-
-// runDeleteAction runs the ON DELETE action of key as a statement, since SQLite's own action would fire no trigger.
-func (w *rowWriter) runDeleteAction(key catalog.TableConstraint, parent []query.Value) error {
-	scope, f := w.Host.GetScope(), w.newHelperFrame(key.Table)
-	var arguments variableStack
-	var terms, assignments []string
-	for index, number := range key.ForeignKey.Columns {
-		name, parameter := types.QuoteIdentifier(key.Table.GetColumn(key.Columns[index]).Name), "$"+strconv.Itoa(index+1)
-		arguments = append(arguments, variable{name: parameter, declared: ir.NewTyped(scope.GetType(w.Table.GetColumn(number).Type)), value: parent[number]})
-		terms, assignments = append(terms, name+" = "+parameter), append(assignments, name+" = "+strings.TrimPrefix(key.ForeignKey.OnDelete.GetKeywords(), "SET "))
-	}
-	table := scope.QualifyName(key.Table.Schema, key.Table.Name)
-	sql := fmt.Sprintf("UPDATE %s SET %s", table, strings.Join(assignments, ", "))
-	if key.ForeignKey.OnDelete == catalog.ActionCascade {
-		sql = "DELETE FROM " + table
-	}
-	f.keepsQueue = true
-	_, err := f.runCached(key.Constraint, sql+" WHERE "+strings.Join(terms, " AND "), arguments, conversion{})
-	return err
 }
 
 // InsertRows inserts rows of values for columns one at a time, as COPY must if the table has triggers, or defaults that

@@ -40,6 +40,8 @@ type site struct {
 	parameters    []place
 	variableTypes []ir.Typed
 	resultTypes   []ir.Typed
+	// conversion is set if the text of the fragment can be analyzed again, for a variant of plan.
+	conversion *conversion
 	// actorKey is that of the role whose privileges were checked.
 	actorKey string
 	// isOneRecord says that the only column is a whole result, although resultTypes are those of its fields.
@@ -133,15 +135,24 @@ func (f *frame) getScope() catalog.Scope {
 	return scope
 }
 
-func (f *frame) compileSite(sql string, stack variableStack, c conversion) (*site, error) {
+func (f *frame) parseFragment(sql string) (*ast.Node, error) {
 	node, err := scan.Parse(sql)
 	if err == nil && f.transitionTables != nil {
 		err = addTransitionTables(node, sql, f.transitionTables)
 	}
+	return node, err
+}
+
+func (f *frame) compileSite(sql string, stack variableStack, c conversion) (*site, error) {
+	node, err := f.parseFragment(sql)
 	if err != nil {
 		return nil, err
 	}
-	return f.compileNode(node, stack, c)
+	s, err := f.compileNode(node, stack, c)
+	if err == nil {
+		s.conversion = &c
+	}
+	return s, err
 }
 
 func (f *frame) compileNode(node *ast.Node, stack variableStack, c conversion) (*site, error) {
@@ -149,6 +160,17 @@ func (f *frame) compileNode(node *ast.Node, stack variableStack, c conversion) (
 	if isDefinition(node) {
 		return s, nil
 	}
+	analyzed, err := f.analyzeSite(s, stack, c)
+	if err != nil {
+		return nil, err
+	}
+	s.node, s.compute = nil, lower.CompileExpression(analyzed)
+	s.plan, err = lower.LowerStatement(analyzed)
+	return s, err
+}
+
+// analyzeSite analyzes s.node, and records its parameters in s.
+func (f *frame) analyzeSite(s *site, stack variableStack, c conversion) (*ir.Statement, error) {
 	context := analyze.Context{Scope: f.getScope(), Types: f.runner.getValues(), Variables: binder{s, stack, f.routine.prefersColumns}}
 	context.ChooseResultTypes = func(columns []ir.Column) []ir.Typed {
 		if s.isOneRecord = c.record.Type != nil && len(columns) == 1 && overload.IsRecord(columns[0].Type); s.isOneRecord {
@@ -167,9 +189,7 @@ func (f *frame) compileNode(node *ast.Node, stack variableStack, c conversion) (
 		q.Limit = &ir.Const{Typed: ir.NewTyped(types.Int8), Value: query.NewInteger(c.rowLimit)}
 	}
 	s.isAppendedElement = c.appendsTo != nil && extractAppendedElement(analyzed, s, *c.appendsTo)
-	s.node, s.compute = nil, lower.CompileExpression(analyzed)
-	s.plan, err = lower.LowerStatement(analyzed)
-	return s, err
+	return analyzed, nil
 }
 
 // resultSet is the outcome of a fragment.
@@ -236,7 +256,7 @@ func (f *frame) runSite(s *site, sql string, stack variableStack) (set resultSet
 		}
 		return resultSet{site: s, onlyRow: []query.Value{value}, rowCount: 1}, err
 	}
-	if set.packed, set.rowCount, err = r.runPlan(s.plan, parameters); err == nil {
+	if set.packed, set.rowCount, err = r.runPlan(f.specializeSite(s, sql, stack, parameters), parameters); err == nil {
 		err = f.reserveMemory(len(set.packed))
 	}
 	if err != nil {
