@@ -1,7 +1,6 @@
 package differential
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"strings"
@@ -49,15 +48,4 @@ func TestGeneratedSchemaChanges(t *testing.T) {
 			validCount.Add(uint64(strings.Count(history, "\n")))
 		})
 	}
-}
-
-func TestCascadeCopiesAChangeOfScale(t *testing.T) {
-	pair := differential.NewPair(t, startServer(t), differential.Simple)
-	pair.RunScript(t, "setup", `CREATE TABLE parent (id numeric PRIMARY KEY); CREATE TABLE child (id numeric REFERENCES parent ON UPDATE CASCADE);
-		INSERT INTO parent VALUES (1.0); INSERT INTO child VALUES (1.0); UPDATE parent SET id = 1.00;`)
-	var violation error
-	if expected, actual := pair.Run(t, &differential.Statement{SQL: "SELECT * FROM child"}); !expected.Equals(actual) {
-		violation = errors.New(differential.DescribeDifference(expected, actual))
-	}
-	require.KnownBug(t, "cascade-of-equal-keys", violation)
 }

@@ -20,6 +20,9 @@ func attachIndexes(s *scope, statement *ir.Statement) {
 			index := &catalog.Relation{Index: &catalog.Index{Table: source.Relation.OID, Keys: []catalog.IndexKey{{Column: number}}}}
 			source.Indexes = append(source.Indexes, ir.IndexDefinition{Relation: index, Keys: []ir.Expr{source.NewRef(number - 1)}})
 		}
+		if index := source.Relation.GetPartitionKeyIndex(); index != nil {
+			source.Indexes = append(source.Indexes, analyzeIndex(s, source, index))
+		}
 		for _, relation := range s.Scope.ListIndexes(source.Relation.OID) {
 			hasExpression := slices.ContainsFunc(relation.Index.Keys, func(key catalog.IndexKey) bool { return key.Expression != nil })
 			if relation.Storage == 0 && !relation.Index.IsPrimary {
