@@ -183,7 +183,6 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [archive7-2](bugs/archive7-2.md) | the mount check is inactive during the upgrade from 0.4.0 | closed |
 | [backup-audit](bugs/backup-audit.md) | the audit log reports a failed backup as `ok` | closed |
 | [bulk-1](bugs/bulk-1.md) | a large COPY in a transaction does not lock the parents of its rows | open |
-| [cascade-of-equal-keys](bugs/cascade-of-equal-keys.md) | ON UPDATE CASCADE skips a key that changes to an equal value | open |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
