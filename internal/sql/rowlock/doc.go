@@ -10,7 +10,7 @@
 //	row                update      FOR SHARE    increment
 //	value of a key     insert      child row
 //	                   delete
-//	table              LOCK TABLE  IN SHARE     any write
+//	table              LOCK TABLE  IN SHARE     any write (see TableMode)
 //
 // The writer takes no locks. It passes the keys of each write to Table.AdmitChanges, which refuses a write that
 // conflicts with a lock, and otherwise remembers which versions lack the write. A request for a lock returns

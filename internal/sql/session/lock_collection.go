@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"quorate/internal/platform/codec"
-	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
 	"quorate/internal/sql/rowchange"
 	"quorate/internal/sql/rowlock"
@@ -35,6 +34,7 @@ type lockCollection struct {
 	// isIncomplete says that the keys of a change could not be computed.
 	isIncomplete       bool
 	writesPrivateTable bool
+	hasIndirectChange  bool
 }
 
 // GetWaitPolicy returns the strictest option of a locking clause since ClearChangedRows.
@@ -53,6 +53,9 @@ func (s *Session) GetTableLocks() []rowlock.Request { return s.locks.tableLocks 
 // WritesPrivateTable reports whether a statement since ClearChangedRows has changed a table that the transaction has
 // created. Such a table needs no locks, and has another name if the transaction is repeated after a schema change.
 func (s *Session) WritesPrivateTable() bool { return s.locks.writesPrivateTable }
+
+// HasIndirectChange reports whether a trigger of SQLite or a foreign key has changed a row since ClearChangedRows.
+func (s *Session) HasIndirectChange() bool { return s.locks.hasIndirectChange }
 
 // GetFirstPrivateStorage determines the names of the tables that the transaction has created. It is 0 without any.
 func (s *Session) GetFirstPrivateStorage() uint32 {
@@ -98,6 +101,7 @@ func (s *Session) addWritableTables(statement *preparedStatement) {
 // recordValueKeys implements RecordsValueKeys.
 func (s *Session) recordValueKeys(change *rowchange.Change) {
 	s.addWrittenTable(change.Table)
+	s.locks.hasIndirectChange = s.locks.hasIndirectChange || s.isLoggingChanges() && change.GetDepth() > 0
 	if s.lastRunTraits&TraitChangesSchema != 0 {
 		return
 	}
@@ -158,26 +162,6 @@ func (s *Session) testLock(arguments []query.Value) (isLocked bool) {
 		}
 	}
 	return false
-}
-
-// LockTable implements engine.Connection.
-func (c *postgresConnection) LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error {
-	s := c.session
-	if s.isPrivateTable(name) {
-		return nil
-	}
-	key := s.Changes.GetTable(name).GetLockKey()
-	s.locks.tableLocks = append(s.locks.tableLocks, rowlock.Request{Key: key, Mode: mode})
-	if s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: mode}); failsIfLocked {
-		s.locks.policy = PolicyNoWait
-	}
-	if s.Locker == nil {
-		return nil
-	}
-	if err := s.Locker.LockRows(LockRequest{Keys: []rowlock.Key{key}, Mode: mode, IsTable: true, FailsIfLocked: failsIfLocked}); err != nil {
-		return engine.DeliveryError{Cause: err}
-	}
-	return nil
 }
 
 // visitRowLocks passes to visit the locks that a row of source needs under strength. values starts with the key

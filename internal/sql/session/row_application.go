@@ -27,6 +27,8 @@ type rowApplication struct {
 	isPostgres bool
 	// isCommitted marks the changes of other transactions, whose rowids need no reservation.
 	isCommitted bool
+	// countsViolations marks a call of ApplyViolatingChanges.
+	countsViolations bool
 	// matchCount counts the changes of the running statement that equal change in their table and their old row.
 	matchCount int
 	sql        []byte
@@ -96,14 +98,23 @@ func (s *Session) ApplyChanges(source *query.Statement, environment *Environment
 	executor, inputs := s.getExecutor(), s.getPostgresInputs() // Indexes and constraints can call its functions.
 	s.SetEnvironment(executor.GetEnvironment())
 	defer s.SetEnvironment(nil)
-	return executor.RunWithEnvironment(source, &inputs, applyAll)
+	return executor.RunWithEnvironment(source, &inputs, func() error {
+		if s.application.countsViolations {
+			executor.RecordViolations()
+		}
+		return applyAll()
+	})
 }
 
 func (s *Session) applyAllChanges(source *query.Statement, encoded []byte) (changeCount int64, _ error) {
 	s.application.change.Table = ""
 	s.Changes.Subscribe(&s.application)
 	s.Moves.StartStatement()
-	err := s.RunWithoutActions(func() (err error) {
+	runWithFlags := s.RunWithoutActions
+	if s.application.countsViolations {
+		runWithFlags = s.RunCountingViolations
+	}
+	err := runWithFlags(func() (err error) {
 		for reader := codec.NewReader(encoded); reader.Len() > 0 && err == nil; changeCount++ {
 			if s.application.change.Read(&reader); reader.Err() != nil {
 				return query.NewError(query.ClassInvalid, "decode the changed rows of a transaction: %v", reader.Err())
@@ -122,6 +133,14 @@ func (s *Session) ApplyCommittedChanges(source *query.Statement, environment *En
 	return s.ApplyChanges(source, environment, encoded)
 }
 
+// ApplyViolatingChanges is ApplyChanges for a statement that has added or resolved violations of deferred foreign keys,
+// which the session then counts. No foreign key may have changed a row in that statement.
+func (s *Session) ApplyViolatingChanges(source *query.Statement, environment *Environment, encoded []byte) error {
+	s.application.countsViolations = true
+	defer func() { s.application.countsViolations = false }()
+	return s.ApplyChanges(source, environment, encoded)
+}
+
 func (s *Session) applyChange(source *query.Statement) error {
 	a := &s.application
 	a.change.HasGeneratedRowid = a.change.HasGeneratedRowid && !a.isCommitted
@@ -135,6 +154,9 @@ func (s *Session) applyChange(source *query.Statement) error {
 	a.sql = append(a.sql[:0], appliedStatementPrefix...)
 	if !source.IsPostgres() && strings.Contains(getMarkers(source.SQL), translate.RetiresKeysMarker) {
 		a.sql = append(a.sql, translate.RetiresKeysMarker...)
+	}
+	if a.countsViolations { // The cache must keep its program apart.
+		a.sql = append(a.sql, ' ')
 	}
 	a.buildStatement(layout)
 	statement, err := s.prepareApplication(codec.AliasString(a.sql))

@@ -8,18 +8,33 @@ const (
 	lockFunctionUserData = 5
 )
 
+// The bits of sqlite3.flags.
+const flagsOffset, flagForeignKeys, flagTriggers, flagDefersForeignKeys = 32, 0x4000, 0x40000, 0x80000
+
 // RunWithoutActions calls run with triggers and foreign keys off. Unlike Configure it keeps the prepared statements,
 // so run may use only those that were compiled in such a call, or that change nothing.
 func (c *Conn) RunWithoutActions(run func() error) error {
-	const flagsOffset, flagForeignKeys, flagTriggers = 32, 0x4000, 0x40000 // sqlite3.flags.
+	return c.runWithFlags(flagForeignKeys|flagTriggers, 0, run)
+}
+
+// RunCountingViolations is RunWithoutActions, but the foreign keys stay on and are all deferred. Its statements differ
+// from those of RunWithoutActions.
+func (c *Conn) RunCountingViolations(run func() error) error {
+	return c.runWithFlags(flagTriggers|flagDefersForeignKeys, flagDefersForeignKeys, run)
+}
+
+func (c *Conn) runWithFlags(mask, flags int32, run func() error) error {
 	if c.IsBroken() {
 		return c.failure
 	}
-	enabled := c.memory.readInt32(c.handle+flagsOffset) & (flagForeignKeys | flagTriggers)
-	c.memory.writeInt32(c.handle+flagsOffset, c.memory.readInt32(c.handle+flagsOffset)&^enabled)
+	setFlags := func(flags int32) {
+		c.memory.writeInt32(c.handle+flagsOffset, c.memory.readInt32(c.handle+flagsOffset)&^mask|flags)
+	}
+	previous := c.memory.readInt32(c.handle+flagsOffset) & mask
+	setFlags(flags)
 	defer func() {
 		if !c.IsBroken() {
-			c.memory.writeInt32(c.handle+flagsOffset, c.memory.readInt32(c.handle+flagsOffset)|enabled)
+			setFlags(previous)
 		}
 	}()
 	return c.RunUnobserved(run) // Such statements find rows that are already known.

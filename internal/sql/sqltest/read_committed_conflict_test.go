@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"strings"
 	"testing"
 
 	"quorate/internal/harness/require"
@@ -11,11 +12,12 @@ func TestKnownBugRepeatedStatementConflictsAtReadCommitted(t *testing.T) {
 	t.Parallel()
 	for _, sql := range []string{
 		"DO $$ BEGIN CREATE TABLE audit (id int); INSERT INTO child SELECT count(*), NULL FROM source; END $$",
-		"INSERT INTO child SELECT count(*), 7 FROM source",
+		"WITH removed AS (DELETE FROM owner RETURNING id) INSERT INTO child SELECT count(*), 7 FROM source, removed",
 	} {
 		node := newTestNode(t)
 		d := node.CreateDatabase("shop", "CREATE TABLE source (id int)", "CREATE TABLE parent (id int PRIMARY KEY)",
-			"CREATE TABLE child (total bigint, parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+			"CREATE TABLE child (total bigint, parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+			"CREATE TABLE owner (id int PRIMARY KEY)", "CREATE TABLE owned (id int REFERENCES owner ON DELETE CASCADE)", "INSERT INTO owner VALUES (1)", "INSERT INTO owned VALUES (1)")
 		transaction := node.beginReadCommitted()
 		transaction.runPostgres(d, sql)
 		transaction.runPostgres(d, "INSERT INTO parent VALUES (7)")
@@ -27,5 +29,38 @@ func TestKnownBugRepeatedStatementConflictsAtReadCommitted(t *testing.T) {
 			requireEqual(t, query.GetClass(violation), query.ClassConflict)
 		}
 		require.KnownBug(t, "read-committed-5", violation)
+	}
+}
+
+func TestWritesWithDeferredViolationsCommitTheirRows(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	d := node.CreateDatabase("shop", "CREATE TABLE source (id int)", "CREATE TABLE parent (id int PRIMARY KEY)",
+		"CREATE TABLE child (id int PRIMARY KEY, total bigint, next int REFERENCES child, parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+	const insertOrphans = "INSERT INTO child SELECT n, (SELECT count(*) FROM source), 3 - n, 7 FROM generate_series(1, 2) n"
+	const deferringWrite = "WITH added AS (INSERT INTO parent VALUES (8) RETURNING id) INSERT INTO child SELECT 3, 0, NULL, id FROM added"
+	for _, test := range []struct {
+		statements []string
+		// expected is the content of child, or a part of the error of the commit.
+		expected string
+	}{
+		{[]string{insertOrphans, "INSERT INTO parent SELECT 7 + count(*) FROM source"}, "1|0\n2|0"},
+		{[]string{insertOrphans, "UPDATE child SET parent = NULL, total = (SELECT count(*) FROM source) + 5"}, "1|5\n2|5"},
+		{[]string{"INSERT INTO parent VALUES (7)", insertOrphans, "DELETE FROM parent WHERE id > (SELECT count(*) FROM source)", "DELETE FROM child"}, ""},
+		{[]string{insertOrphans, deferringWrite, "INSERT INTO parent VALUES (7)"}, "1|0\n2|0\n3|0"},
+		{[]string{insertOrphans}, `violates foreign key constraint "child_parent_fkey"`},
+		{[]string{insertOrphans, deferringWrite}, `violates foreign key constraint "child_parent_fkey"`},
+		{[]string{"INSERT INTO parent VALUES (7)", insertOrphans, "DELETE FROM parent"}, `violates foreign key constraint "child_parent_fkey"`},
+	} {
+		transaction := node.beginReadCommitted()
+		for _, sql := range test.statements {
+			transaction.runPostgres(d, sql)
+		}
+		d.MustRun("INSERT INTO source VALUES (1)")
+		err := transaction.commitToNode()
+		if actual := d.MustRun("SELECT id, total FROM child ORDER BY id"); err == nil && actual != test.expected || err != nil && (test.expected == "" || !strings.Contains(err.Error(), test.expected)) {
+			t.Errorf("%q: the commit returned %v and left %q, expected %q", test.statements, err, actual, test.expected)
+		}
+		d.MustRun("TRUNCATE source, parent, child")
 	}
 }

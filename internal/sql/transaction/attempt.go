@@ -162,7 +162,10 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 	run.observed = writer.Observation{
 		UnixMilliseconds: environment.UnixMilliseconds, Ordinal: environment.Ordinal, Digest: connection.digester.Digest(), LastInsertID: run.outcome.LastInsertID,
 	}
-	t.describeAttemptLocked(&run, s.CountDeferredViolations() != violationCount)
+	// Applied rows can count violations only if that makes no foreign key repeat a logged change.
+	changesViolations, canApplyViolations := s.CountDeferredViolations() != violationCount, !s.HasIndirectChange() && !s.WritesPrivateTable()
+	t.describeAttemptLocked(&run, changesViolations && !canApplyViolations)
+	run.observed.ChangesViolations = changesViolations && canApplyViolations
 	if !run.isWrite || run.needsSerializable {
 		discardChanges()
 		return run, nil

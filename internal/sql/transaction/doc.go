@@ -30,7 +30,7 @@
 // An increment of one row by key is logged as a statement and shares the lock of its row with other increments. It takes
 // that lock exclusively before the first later statement that reads a row.
 //
-// A statement whose effect is no list of rows, such as a schema change or one that violates a deferred foreign key, is logged
+// A statement whose effect is no list of rows, such as a schema change, is logged
 // as a statement too (writer.RepeatUnderLocks). The private copy may then keep its connection. In the database quorate, a
 // schema change or a write to a virtual table instead makes the rest of the transaction serializable.
 //

@@ -48,7 +48,11 @@ func (l tableLocker) LockRows(request session.LockRequest) error {
 	if err := t.startHolding(); err != nil {
 		return err
 	}
-	grant, isGranted, err := t.manager.database.RowLocks.TryAcquire(t.claims.owner, []rowlock.Request{{Key: request.Keys[0], Mode: request.Mode}})
+	requests := make([]rowlock.Request, len(request.Keys))
+	for index, key := range request.Keys {
+		requests[index] = rowlock.Request{Key: key, Mode: request.Mode}
+	}
+	grant, isGranted, err := t.manager.database.RowLocks.TryAcquire(t.claims.owner, requests)
 	if err == nil && (!isGranted || t.getSequence() <= grant.OutdatedSequence) {
 		return errMustWait
 	}

@@ -105,7 +105,11 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		fillsTable := observed.FirstPrivateStorage != 0 && statement.Analysis.ChangesSchema
 		if observed.Repetition == RepeatInsertion || observed.Repetition == RepeatChanges ||
 			observed.FirstPrivateStorage != 0 && !fillsTable && observed.FirstPrivateStorage == connection.GetFirstPrivateStorage() {
-			if err := connection.ApplyChanges(statement, &environment, observed.Changes); err != nil {
+			applyChanges := connection.ApplyChanges
+			if observed.ChangesViolations {
+				applyChanges = connection.ApplyViolatingChanges
+			}
+			if err := applyChanges(statement, &environment, observed.Changes); err != nil {
 				return err
 			}
 			connection.SetCounters(observed.Counters)
