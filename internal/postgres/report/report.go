@@ -104,6 +104,7 @@ func NewPlan(statement *ir.Statement, inputs Inputs) (plan *Plan, err error) {
 			plan, err = nil, failed.err
 		}
 	}()
+	optimize.FlattenSubqueries(statement)
 	optimize.Rewrite(statement, func(ir.Expr) (query.Value, bool) { return query.Value{}, false })
 	p := newPlanner(execution, inputs)
 	result, columns := p.planQuery(statement.Query, true)

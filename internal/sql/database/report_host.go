@@ -55,6 +55,9 @@ func (h *ReportHost) EndTrial() (pollCount int, wasInterrupted bool) {
 
 // OpenStorage implements engine.ReportHost.
 func (h *ReportHost) OpenStorage() (vector.Storage, error) {
+	if changes := h.Connection.writeSet; changes != nil && changes.CountChanges() > 0 { // The transaction must put them in pages first.
+		return nil, h.Connection.Session.Refuse()
+	}
 	if scheduler.ReleaseWorker(); h.PrepareReport != nil {
 		if err := h.PrepareReport(); err != nil {
 			return nil, err
