@@ -2,6 +2,7 @@
 package users
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -76,8 +77,12 @@ func (s *Store) ComputeDigest() uint64 {
 
 // GetCredential is service.Users.GetCredential.
 func (s *Store) GetCredential(name string) (service.Credential, bool) {
-	if record, found := s.machine.Database.Catalog().Records.FindValue(recordPrefix + name); found {
-		return decodeCredential(record), true
+	// Every request calls this, so it builds no key.
+	records := s.getRecords()
+	if index, found := slices.BinarySearchFunc(records, name, func(record database.Record, name string) int {
+		return strings.Compare(record.Key[len(recordPrefix):], name)
+	}); found {
+		return decodeCredential(records[index].Value), true
 	}
 	if name != api.DefaultUser || !s.NeedsInitialUser() {
 		return service.Credential{}, false
