@@ -69,7 +69,7 @@ func (t *Transaction) escalateLocks(observed *writer.Observation) (coversForeign
 		if table := (rowlock.Request{Key: request.Key, Mode: rowlock.ModeExclusive}); request.Mode == rowlock.ModeShared {
 			parents[request.Key] = true
 		} else if request.Mode == rowlock.ModeCommutative && !slices.Contains(observed.Locks, table) {
-			observed.Locks = append(observed.Locks, table)
+			observed.Locks = append(observed.Locks, rowlock.ListEscalatedRequests(request.Key)...)
 		}
 	}
 	childLocks, err := s.ListChildTableLocks()
