@@ -178,6 +178,7 @@ func analyzeConvertedQuery(s *scope, node *ast.SelectStmt) *ir.Query {
 		if !isPlainSelect(q) {
 			source := newQuerySource(q)
 			q = projectSource(source, listRefs(source))
+			q.With, source.Query.With = source.Query.With, nil // A write must stay in the outermost WITH.
 		}
 		q.Select.Targets[index] = coerceLeniently(s, q.Select.Targets[index], target)
 		q.Columns[index].Typed = q.Select.Targets[index].GetType()

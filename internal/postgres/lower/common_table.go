@@ -60,6 +60,9 @@ func renderWith(r *renderer, tables []*ir.CommonTable) string {
 const recursionPrefix = "*"
 
 func renderDefinition(r *renderer, table *ir.CommonTable) string {
+	if table.Write != nil {
+		refuseFeature(`the write in the WITH query "%s" in this position`, table.Name)
+	}
 	name, keyword := r.newAlias(), " AS ("
 	r.tableNames[table] = recursionPrefix + name
 	isVolatile := !table.IsRecursive && table.Query.GetUsage().IsVolatile

@@ -102,6 +102,8 @@ type planner struct {
 	sharedTables map[*ir.CommonTable]*sharedTable
 	// pendingWrites holds those that write and have no steps yet.
 	pendingWrites []*ir.CommonTable
+	// postponedDeletions have found their rows, and delete them in the last steps.
+	postponedDeletions []*stagedWrite
 	// heldTriggers holds the AFTER triggers of the writes in WITH whose rows the next write reads.
 	heldTriggers []*StatementTriggers
 	// bufferedRows holds the results of the queries that have steps of their own.

@@ -20,10 +20,15 @@ type tableChange struct {
 
 // isReadLater reports whether the statement may read or change the table of write after write has run.
 func isReadLater(p *planner, write *ir.Write) bool {
+	return isUsedAfter(p, write, write.Target.Relation.OID)
+}
+
+// isUsedAfter is isReadLater for any table.
+func isUsedAfter(p *planner, write *ir.Write, table catalog.OID) bool {
 	count := 0
 	countSources := func(increment int) ir.Walker {
 		return ir.Walker{EntersSubqueries: true, VisitSource: func(source *ir.Source) {
-			if source.Relation == write.Target.Relation {
+			if source.Relation != nil && source.Relation.OID == table {
 				count += increment
 			}
 		}}
@@ -154,7 +159,9 @@ func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffe
 		localSources = append(localSources, write.Former)
 	}
 	w.foundInputs, w.writtenInputs = collectOperands(nil, write.Returning, matchSources(localSources...)), &projection{expressions: write.Returning}
-	if hasSelfAction(p, write) {
+	if mustPostponeDeletion(p, write) {
+		return w.lowerPostponedDeletion()
+	} else if hasSelfAction(p, write) {
 		return w.lowerWithSelfAction()
 	}
 	if !isDirect {

@@ -55,6 +55,9 @@ func lowerUnreadWrites(p *planner) {
 	for releaseTriggers(p); len(p.pendingWrites) > 0; releaseTriggers(p) {
 		lowerWithWrite(p, p.pendingWrites[len(p.pendingWrites)-1], false)
 	}
+	for _, deletion := range p.postponedDeletions {
+		deletion.addFoundWrite()
+	}
 }
 
 func lowerWithWrite(p *planner, table *ir.CommonTable, isPulled bool) {

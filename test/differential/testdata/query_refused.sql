@@ -15,5 +15,3 @@ SELECT nextval('numbers') > ALL (SELECT id FROM items);
 SELECT * FROM (SELECT * FROM all_items, parts) s FOR UPDATE;
 -- refused
 SELECT (SELECT 1 FROM parts WHERE item_id = id FOR UPDATE) FROM items;
--- refused
-WITH removed AS (DELETE FROM items RETURNING id) SELECT * FROM removed, parts;
