@@ -102,14 +102,24 @@ func (s *simulation) includesEntry(page []byte, included *loggedEntry) bool {
 	})
 }
 
-// isRightAt is the invariant for a restore of instant: page was current when the cluster's clock showed instant. If the clocks
-// differ by a little, or were wrong only while the archive was unreachable, page may instead follow the stamps of the writes.
+// isRightAt is the invariant for a restore of instant: page was current when the cluster's clock showed instant, or within maxSkew of
+// instant. If a wrong clock had no witness, page may instead follow the stamps of the writes.
 func (s *simulation) isRightAt(page []byte, instant time.Time) bool {
-	if slices.ContainsFunc(s.clockSpans, func(span clockSpan) bool { return span.isUnwitnessed && span.offset != 0 }) && s.isExactAt(page, instant) {
+	lacksWitness := slices.ContainsFunc(s.clockSpans, func(span clockSpan) bool { return span.isUnwitnessed && span.offset != 0 })
+	if lacksWitness && s.isExactAt(page, instant) {
 		return true
 	}
-	wasCurrent := slices.ContainsFunc(s.listMoments(instant), func(moment time.Time) bool { return s.wasCurrentAt(page, moment) })
-	return !s.omitsLostWrite(page, instant) && (wasCurrent || s.config.maxSkew > 0 && s.isExactAt(page, instant))
+	moments := s.listMoments(instant)
+	for _, log := range s.listLogs() {
+		for _, entry := range log.entries {
+			if entry.trueTime.Sub(instant).Abs() < s.config.maxSkew {
+				moments = append(moments, entry.trueTime, entry.trueTime.Add(1))
+			}
+		}
+	}
+	wasCurrent := slices.ContainsFunc(moments, func(moment time.Time) bool { return s.wasCurrentAt(page, moment) })
+	// The record of a recovery expires with its states.
+	return wasCurrent && (lacksWitness || s.options.Retention < DefaultRetention || !s.omitsLostWrite(page, instant))
 }
 
 // isRightAtIndex is the invariant for a restore of index.

@@ -33,6 +33,8 @@ type simulationConfig struct {
 	changesURL   bool
 	// keepsAllStates selects a retention that outlasts the simulation.
 	keepsAllStates bool
+	// startsUpgraded excludes inferred periods, which do not reveal every wrong clock.
+	startsUpgraded bool
 }
 
 // simulation applies random faults to a cluster and its archive.
@@ -197,7 +199,7 @@ func (s *simulation) checkRestores() (restoredCount int) {
 	return restoredCount
 }
 
-// startSimulation returns a cluster with a leader. One in four has not been upgraded from release 0.5.0 yet.
+// startSimulation returns a cluster with a leader. With an odd seed, it may still have to be upgraded from release 0.5.0.
 func startSimulation(t *testing.T, seed uint64, config simulationConfig) *simulation {
 	cluster := &simulatedCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), stores: [2]*memoryStore{newMemoryStore(), newMemoryStore()}, pages: openMemoryPages(t)}
 	cluster.options = Options{
@@ -213,11 +215,12 @@ func startSimulation(t *testing.T, seed uint64, config simulationConfig) *simula
 	s.rebootHosts(0, false)
 	s.leadership = Leadership{ClusterName: "freight", ClusterID: "ab", EmptyAt: time.Now()}
 	s.sleep(10 * time.Millisecond)
-	s.startLeader(api.Archive{})
-	t.Cleanup(func() { s.stopLeader(); require.NoError(t, s.pages.Close()) })
-	if s.sleep(0); seed%4 != 3 {
+	if config.startsUpgraded || seed%2 == 0 {
 		s.upgradeCluster()
 	}
+	s.startLeader(api.Archive{})
+	t.Cleanup(func() { s.stopLeader(); require.NoError(t, s.pages.Close()) })
+	s.sleep(0)
 	return s
 }
 
@@ -279,7 +282,7 @@ func runSeeds(t *testing.T, config simulationConfig, minRestoredPercent int) {
 
 var (
 	exactClocks = simulationConfig{clockErrors: []time.Duration{0}}
-	wrongClocks = simulationConfig{clockErrors: []time.Duration{0, 0, 0, -30 * time.Hour, 30 * time.Hour}}
+	wrongClocks = simulationConfig{clockErrors: []time.Duration{0, 0, 0, -30 * time.Hour, 30 * time.Hour}, startsUpgraded: true}
 )
 
 func TestRestoreIsExactOrRefused(t *testing.T) { runSeeds(t, exactClocks, 50) }
@@ -299,7 +302,7 @@ func TestRestoreIsWithinTheSkewOfTheClocksOrRefused(t *testing.T) {
 func TestRestoreUnderWrongClocksIsExactOrRefused(t *testing.T) { runSeeds(t, wrongClocks, 30) }
 
 func TestRestoreUnderClocksThatAreMinutesWrongIsExactOrRefused(t *testing.T) {
-	runSeeds(t, simulationConfig{clockErrors: []time.Duration{0, 0, 0, -40 * time.Second, 40 * time.Second, 10 * time.Minute}}, 30)
+	runSeeds(t, simulationConfig{clockErrors: []time.Duration{0, 0, 0, -40 * time.Second, 40 * time.Second, 10 * time.Minute}, startsUpgraded: true}, 30)
 }
 
 func TestOracleRejectsEveryOtherState(t *testing.T) {

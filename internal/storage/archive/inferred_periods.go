@@ -92,7 +92,7 @@ func (i *periodInference) add(next period) {
 	for jump, found := i.findJump(next); found; jump, found = i.findJump(next) {
 		last := &i.periods[len(i.periods)-1]
 		last.extend(newPeriod(last.lastIndex, last.lastIndex, jump.from))
-		i.periods = append(i.periods, newPeriod(next.firstIndex, next.firstIndex, jump.to))
+		i.periods = append(i.periods, newPeriod(last.lastIndex, last.lastIndex, jump.to))
 	}
 	i.periods = i.periods.add(next, unknownElapsed)
 }

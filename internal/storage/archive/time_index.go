@@ -14,6 +14,8 @@ type timeIndex struct {
 	// segments holds the bridge and the log, and periods their periods.
 	segments []Segment
 	periods  periodList
+	// inferredIndex ends the inferred periods. It is 0 without any.
+	inferredIndex uint64
 }
 
 // stateRange is a state of a history, which every index from lowIndex to highIndex has.
@@ -42,9 +44,11 @@ func (c Coverage) loadTimeIndex(ctx context.Context) (*timeIndex, error) {
 	}
 	switch {
 	case table == nil:
+		index.inferredIndex = c.LastIndex
 		index.periods, err = c.inferPeriods(ctx, index.periods, own, c.getEnd())
 		return index, err
 	case table.hasEarlierPart:
+		index.inferredIndex = table.periods[0].firstIndex
 		index.periods, err = c.inferPeriods(ctx, index.periods, own, table.periods[0])
 	default:
 		index.periods = index.periods.add(table.periods[0], 0)
@@ -94,6 +98,16 @@ func (t *timeIndex) findStateInPeriod(ctx context.Context, within period, instan
 		}
 	}
 	return state, t.explainMissingEntries(state)
+}
+
+// checkInferredOrder refuses a state among the inferred periods, whose limits can be wrong, unless the changes before instant are
+// a prefix of all of them.
+func (r stateRange) checkInferredOrder(ctx context.Context, instant time.Time) error {
+	if r.lowIndex >= r.source.inferredIndex {
+		return nil
+	}
+	_, _, err := r.source.findChangesAround(ctx, r.source.segments, period{lastIndex: r.source.inferredIndex}, instant)
+	return err
 }
 
 // hasEntries reports whether the history has the entries after afterIndex, up to lastIndex.

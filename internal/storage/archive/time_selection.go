@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,11 +31,13 @@ type timeSelection struct {
 	target  Target
 	instant time.Time
 	indexes []*timeIndex
+	// isInFlight has the last change of each state that removeStatesInFlight has removed.
+	isInFlight map[uint64]bool
 }
 
 // selectTime is SelectHistory for a Target with a Time. coverages can belong to two archives.
 func selectTime(ctx context.Context, coverages []Coverage, target Target) (Coverage, error) {
-	s := timeSelection{target: target, instant: time.UnixMilli(target.Time.UnixMilli())}
+	s := timeSelection{target: target, instant: time.UnixMilli(target.Time.UnixMilli()), isInFlight: map[uint64]bool{}}
 	for _, coverage := range coverages {
 		index, err := coverage.loadTimeIndex(ctx)
 		if err != nil {
@@ -57,7 +60,7 @@ func selectTime(ctx context.Context, coverages []Coverage, target Target) (Cover
 			if s.isContested(state) {
 				return Coverage{}, newAmbiguityError(coverages, target)
 			}
-			if err := s.checkPresentTime(state); err != nil {
+			if err := cmp.Or(s.checkPresentTime(state), state.checkInferredOrder(ctx, s.instant), s.checkOtherArchive(ctx, state)); err != nil {
 				return Coverage{}, err
 			}
 			selected.selectedIndex = &state.highIndex
@@ -77,24 +80,29 @@ func (s *timeSelection) isWithin(after, until time.Time) bool {
 
 // findStates returns the state of each period and outage that has the time.
 func (s *timeSelection) findStates(ctx context.Context) (states []stateRange, _ error) {
-	hasUnknownState := false
+	var unknownSources []*Archive
 	for _, index := range s.indexes {
 		for _, current := range index.periods {
 			if !s.isWithin(current.firstTime, current.lastTime) {
 				continue
 			}
-			state, err := index.findStateInPeriod(ctx, current, s.instant)
-			if err != nil && !errors.Is(err, errUnknownState) {
-				return nil, err
-			}
-			if hasUnknownState = hasUnknownState || err != nil; err == nil {
+			if state, err := index.findStateInPeriod(ctx, current, s.instant); err == nil {
 				states = append(states, state)
+			} else if errors.Is(err, errUnknownState) {
+				unknownSources = append(unknownSources, index.archive)
+			} else {
+				return nil, err
 			}
 		}
 	}
+	// The other archive may have what one lacks. In the same archive, the clock has shown the time twice.
+	states = slices.DeleteFunc(states, func(state stateRange) bool { return slices.Contains(unknownSources, state.source.archive) })
 	outages, err := s.findOutages(ctx)
-	if err != nil || hasUnknownState && len(states) == 0 {
+	if err != nil || len(unknownSources) > 0 && len(states) == 0 {
 		return nil, err
+	}
+	if s.isBetweenHistories(states) {
+		return nil, nil
 	}
 	isInPeriod := len(states) > 0
 	for _, current := range outages {
@@ -113,6 +121,23 @@ func (s *timeSelection) findStates(ctx context.Context) (states []stateRange, _ 
 		}
 	}
 	return states, nil
+}
+
+// isBetweenHistories reports whether the time also falls into a short interval after which a history of the same archive as
+// one of states began with an unknown state.
+func (s *timeSelection) isBetweenHistories(states []stateRange) bool {
+	for offset := 1; offset < len(s.indexes); offset++ {
+		earlier, later := s.indexes[offset-1], s.indexes[offset]
+		if later.predecessor != nil || earlier.archive != later.archive || len(earlier.periods) == 0 || len(later.periods) == 0 {
+			continue
+		}
+		endTime, startTime := earlier.periods[len(earlier.periods)-1].lastTime, later.periods[0].firstTime
+		if s.isWithin(endTime, startTime) && startTime.Sub(endTime) <= maxRivalOutage && later.Head.FirstCheckpoint <= 1 &&
+			slices.ContainsFunc(states, func(state stateRange) bool { return state.source.archive == later.archive }) {
+			return true
+		}
+	}
+	return false
 }
 
 // findOutages returns the outages that have the time.
@@ -184,7 +209,7 @@ func (s *timeSelection) removeStatesInFlight(ctx context.Context, states []state
 			}
 			isInFlight = isInFlight || state.lowIndex < nextIndex
 		}
-		if !isInFlight {
+		if s.isInFlight[state.lowIndex] = isInFlight; !isInFlight {
 			kept = append(kept, state)
 		}
 	}
@@ -236,6 +261,25 @@ func (s *timeSelection) checkPresentTime(state stateRange) error {
 				s.target, state.highIndex, state.source.ID, last.ID, FormatTime(endTime))
 		}
 		break
+	}
+	return nil
+}
+
+// checkOtherArchive refuses state if the other archive has a later change before the time, which a rollback has lost.
+func (s *timeSelection) checkOtherArchive(ctx context.Context, state stateRange) error {
+	for _, other := range s.indexes {
+		for _, current := range other.periods {
+			if other.archive == state.source.archive || !current.firstTime.Before(s.instant) || !current.lastTime.After(state.lastChangeTime) {
+				continue
+			}
+			change, _, err := other.findChangesAround(ctx, other.segments, current, s.instant)
+			if err != nil {
+				return err
+			}
+			if change.Index > state.lowIndex && change.Time.After(state.lastChangeTime) && !s.isInFlight[change.Index] {
+				return fmt.Errorf("the two archives disagree on %s: only one has the change at --index %d of history %s", s.target, change.Index, other.ID)
+			}
+		}
 	}
 	return nil
 }
