@@ -10,7 +10,7 @@ import (
 
 // A virtual machine that is restored with its memory keeps its process and its token, so only a peer can notice. Each process
 // keeps a counter for each other member and sends it with its health messages. The member echoes the highest value that it
-// has received, also in every message that could make the process count. A counter advances only when its echo arrives, so a
+// has received, also in every message that could make the process count or apply an entry. A counter advances only when its echo arrives, so a
 // restored process never reaches the values that it had sent after the snapshot, however long it runs first.
 // The counters outlive the process in the host's memory, so a restart of either side hides nothing.
 
@@ -49,28 +49,43 @@ func loadCounterTable(store CounterStore) (table counterTable) {
 	return table
 }
 
-// carriesEcho reports whether messages of kind k have Message.Echo. A heartbeat has its own check, Message.Acknowledged.
+// carriesEcho reports whether messages of kind k have Message.Echo.
 func (k MessageKind) carriesEcho() bool {
-	return k <= MessageVoteReply || k == MessageAcknowledge || k.IsHealth()
+	if (k == MessageAppend || k == MessageHeartbeat) && mutation.IsEnabled(mutation.OmitEchoOfLeader) {
+		return false
+	}
+	return k <= MessageAcknowledge || k == MessageTermRequest || k.IsHealth()
 }
 
 // attachCounters completes message, which goes to address.
 func (c *Core) attachCounters(address string, message *Message) {
-	if !message.Kind.carriesEcho() {
-		return
-	}
 	table := &c.safeguards.counters
-	for offset, pair := range table.pairs {
-		if table.addresses[offset] == address {
+	for offset := range table.pairs {
+		pair := &table.pairs[offset]
+		if pair.Member != message.To && (message.To != membership.Incarnation{} || table.addresses[offset] != address) {
+			continue
+		}
+		if message.Kind.carriesEcho() {
 			message.Echo = pair.Received
-			if message.Kind.IsHealth() {
-				message.Counter = pair.Own
-			}
+		}
+		if message.Kind.IsHealth() || message.Kind == MessageAppend {
+			message.Counter = pair.Own
 		}
 	}
 }
 
-// reviewCounters stops c and returns false if message echoes a value that this process has yet to send.
+// assignAddress records that the member of the pair at offset has address, which another one may have had.
+func (t *counterTable) assignAddress(offset int, address string) {
+	if t.addresses[offset] == address {
+		return
+	}
+	if former := slices.Index(t.addresses, address); former >= 0 {
+		t.addresses[former] = ""
+	}
+	t.addresses[offset] = address
+}
+
+// reviewCounters returns false if message must be ignored. It also stops c if message echoes a value that this process has yet to send.
 func (c *Core) reviewCounters(message *Message) bool {
 	pair := c.findCounterPair(message)
 	if pair == nil {
@@ -82,8 +97,13 @@ func (c *Core) reviewCounters(message *Message) bool {
 			ErrRolledBack, message.From.NodeID, message.Echo.Value, pair.Own.Value))
 		return false
 	}
+	// A restored leader could send another entry with the term and the index of a committed one. Appends and health
+	// messages share a connection, so an append of any other leader is this old only after a reconnection, and is sent again.
+	if message.Kind == MessageAppend && message.Counter.ID == pair.Received.ID && message.Counter.Value < pair.Received.Value {
+		return mutation.IsEnabled(mutation.AcceptOutdatedAppends)
+	}
 	previous := *pair
-	if counter := message.Counter; counter.ID != 0 && (counter.ID != pair.Received.ID || counter.Value > pair.Received.Value) {
+	if counter := message.Counter; message.Kind.IsHealth() && counter.ID != 0 && (counter.ID != pair.Received.ID || counter.Value > pair.Received.Value) {
 		pair.Received = counter
 	}
 	if message.Echo == pair.Own {
@@ -97,16 +117,17 @@ func (c *Core) reviewCounters(message *Message) bool {
 
 // findCounterPair starts a pair at the first health message of a member. It returns nil if message concerns none.
 func (c *Core) findCounterPair(message *Message) *CounterPair {
-	if !message.Kind.carriesEcho() {
+	if !message.Kind.carriesEcho() && message.Kind != MessageAppend {
 		return nil
 	}
-	sender, table, view := message.From.Incarnation(), &c.safeguards.counters, c.log.latestView()
+	sender, table := message.From.Incarnation(), &c.safeguards.counters
 	for offset := range table.pairs {
 		if table.pairs[offset].Member == sender {
-			table.addresses[offset] = message.From.Addresses.Peer
+			table.assignAddress(offset, message.From.Addresses.Peer)
 			return &table.pairs[offset]
 		}
 	}
+	view := c.log.latestView()
 	if message.Kind != MessageHealth || !view.HasIncarnation(sender) {
 		return nil
 	}
@@ -116,6 +137,7 @@ func (c *Core) findCounterPair(message *Message) *CounterPair {
 		}
 	}
 	table.pairs = append(table.pairs, CounterPair{Member: sender, Own: PairCounter{ID: uint64(c.config.Random.Uint32()) + 1}})
-	table.addresses = append(table.addresses, message.From.Addresses.Peer)
+	table.addresses = append(table.addresses, "")
+	table.assignAddress(len(table.pairs)-1, message.From.Addresses.Peer)
 	return &table.pairs[len(table.pairs)-1]
 }

@@ -137,6 +137,9 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.ConfirmAgeWhileBehind, "old logs beside a learner without entries", violationExpectation},
 		{mutation.IgnoreEchoes, "restored memory beside a failed leader", ViolationLostCommit},
 		{mutation.ForgetCountersAtStart, "restored memory and a restart of the process", ViolationLostCommit},
+		{mutation.AcceptOutdatedAppends, "restored leader appends before it gets an echo", violationExpectation},
+		{mutation.OmitEchoOfLeader, "restored leader appends before it meets its successor", ViolationLostCommit},
+		{mutation.KeepEntriesAfterRestoration, "restored leader appends before it meets its successor", ViolationLostCommit},
 		{mutation.CompareAnyEcho, "restart without the counter file", ViolationInternalError},
 		{mutation.SkipLogAdoption, "newest log on a rolled-back disk", violationExpectation},
 	} {

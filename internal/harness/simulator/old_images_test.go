@@ -70,6 +70,23 @@ var oldImageScenarios = []scenario{
 	{"restored memory beside a failed leader", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c) }},
 	{"restored memory and a restart of the process", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c, c) }},
 	{"restored memory and a restart of the only elector", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c, b) }},
+	{"restored memory after two peers exchanged their addresses", 3, func(s *script, a, b, c *host) {
+		s.exchangeHealthMessages()
+		a.killProcess()
+		b.killProcess()
+		a.address, b.address = b.address, a.address
+		a.startProcess()
+		s.waitForLeader()
+		s.makeLeader(a)
+		s.exchangeHealthMessages()
+		restoreMemory := s.takeMemorySnapshot(c)
+		s.runFor(time.Second)
+		restoreMemory()
+		s.runFor(2 * time.Second)
+		s.expectTrue(c.process.store.Continuity == identity.ContinuityErased, "the echo to reveal the rollback")
+	}},
+	{"restored leader appends before it gets an echo", 3, runAppendOfRestoredLeader},
+	{"restored leader appends before it meets its successor", 3, runReturnOfRestoredLeader},
 	{"restart between health messages", 3, func(s *script, _, _, c *host) {
 		for range 3 {
 			s.exchangeHealthMessages()
@@ -100,7 +117,7 @@ var oldImageScenarios = []scenario{
 
 func TestOldImages(t *testing.T) { runScenarios(t, oldImageScenarios) }
 
-// copyState copies the structs, slices and maps of source, and shares what its pointers refer to.
+// copyState copies the structs, slices and maps of source, and a leader's progress of each peer. It shares what other pointers refer to.
 func copyState[T any](source *T, replacements map[any]any) *T {
 	copied := *source
 	detachValue(reflect.ValueOf(&copied).Elem(), replacements)
@@ -125,6 +142,13 @@ func detachValue(value reflect.Value, replacements map[any]any) {
 			copied.SetMapIndex(key, element)
 		}
 		value.Set(copied)
+	case reflect.Pointer:
+		if !value.IsNil() && value.Type().Elem().Name() == "progress" {
+			copied := reflect.New(value.Type().Elem())
+			copied.Elem().Set(value.Elem())
+			value.Set(copied)
+			detachValue(copied.Elem(), replacements)
+		}
 	case reflect.Interface:
 		if replacement, found := replacements[value.Interface()]; found {
 			value.Set(reflect.ValueOf(replacement))
@@ -170,29 +194,84 @@ func runReturnOfAbandonedTimeline(s *script, a, b, c *host) {
 
 func (s *script) exchangeHealthMessages() {
 	for _, member := range s.members {
-		member.process.replica.Placement.SetConditions(placement.Conditions{})
+		if member.process != nil {
+			member.process.replica.Placement.SetConditions(placement.Conditions{})
+		}
 	}
 	s.runFor(time.Second)
+}
+
+// takeMemorySnapshot returns the function that restores target with its memory.
+func (s *script) takeMemorySnapshot(target *host) (restore func()) {
+	before := target.process
+	before.writeCheckpoint()
+	image, tmpfs, memory := target.takeImage(), target.tmpfs.Clone(), copyState(before.replica.Core, nil)
+	return func() {
+		target.haltProcess()
+		s.hasMemorySnapshot, before.record.persistCount, target.tmpfs = true, 0, tmpfs
+		target.restoreImage(image)
+		*target.process.replica.Core = *copyState(memory, map[any]any{before.store: target.process.store})
+		target.process.state = target.process.replica.State() // A restored leader has won no election.
+		target.process.replica.Placement.SetConditions(placement.Conditions{})
+	}
+}
+
+// runAppendOfRestoredLeader lets a give c another entry with the term and the index of one that a and b have committed.
+func runAppendOfRestoredLeader(s *script, a, b, c *host) {
+	s.exchangeHealthMessages()
+	restoreMemory := s.takeMemorySnapshot(a)
+	s.runFor(time.Second)
+	s.interceptPacket = func(sent *packet) bool { return s.isAppendTo(sent, c) }
+	s.commitWrites(1)
+	s.connectOnly()
+	s.dropPacketsInFlight()
+	restoreMemory()
+	s.interceptPacket = nil
+	s.connectOnly(a, c)
+	lastIndex := c.process.state.LastIndex
+	a.process.replica.ProposeTimeRecord()
+	a.process.collectOutputs()
+	s.runFor(100 * time.Millisecond)
+	s.expectTrue(c.process.state.LastIndex == lastIndex, "the follower to refuse the entry")
+	s.restoreFullStrength()
+}
+
+// runReturnOfRestoredLeader gives a another entry with the term and the index of one that all have committed. It then hears only
+// the appends and heartbeats of the next leader.
+func runReturnOfRestoredLeader(s *script, a, b, c *host) {
+	s.exchangeHealthMessages()
+	restoreMemory := s.takeMemorySnapshot(a)
+	s.runFor(time.Second)
+	s.commitWrites(1)
+	s.runFor(100 * time.Millisecond)
+	s.connectOnly(b, c)
+	s.waitUntil("another leader", func() bool { return b.process.state.IsServing || c.process.state.IsServing })
+	restoreMemory()
+	a.process.replica.ProposeTimeRecord()
+	a.process.collectOutputs()
+	s.runFor(50 * time.Millisecond)
+	s.interceptPacket = func(sent *packet) bool {
+		return sent.Address == a.address && sent.Message.Kind != raft.MessageAppend && sent.Message.Kind != raft.MessageHeartbeat
+	}
+	s.connectOnly(a, b, c)
+	s.runFor(time.Second)
+	s.interceptPacket = nil
+	s.restoreFullStrength()
+	s.expectTrue(a.process.store.Continuity == identity.ContinuityErased, "the echo to reveal the rollback")
 }
 
 // runRestoreOfMemory rolls c back to before a write that only a and c have. c then runs alone for longer than it lost,
 // and the processes of restarted start again.
 func runRestoreOfMemory(s *script, a, b, c *host, restarted ...*host) {
 	s.exchangeHealthMessages()
-	before := c.process
-	before.writeCheckpoint()
-	image, tmpfs, memory := c.takeImage(), c.tmpfs.Clone(), copyState(before.replica.Core, nil)
+	restoreMemory := s.takeMemorySnapshot(c)
 	s.interceptPacket = func(sent *packet) bool { return s.isAppendTo(sent, b) }
 	s.commitWrites(1)
 	s.runFor(300 * time.Millisecond)
 	a.killProcess()
 	s.connectOnly()
 	s.dropPacketsInFlight()
-	c.haltProcess()
-	s.hasMemorySnapshot, before.record.persistCount, c.tmpfs = true, 0, tmpfs
-	c.restoreImage(image)
-	*c.process.replica.Core = *copyState(memory, map[any]any{before.store: c.process.store})
-	c.process.replica.Placement.SetConditions(placement.Conditions{})
+	restoreMemory()
 	s.runFor(3 * time.Second)
 	for _, member := range restarted {
 		member.killProcess()

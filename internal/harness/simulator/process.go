@@ -190,7 +190,7 @@ func (p *process) exitWithError(err error) {
 	cluster.exitCount++
 	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, raft.ErrRolledBack) && cluster.hasMemorySnapshot {
 		p.host.recordLoss()
-		err = p.store.EraseLineage(err.Error())
+		err = p.store.EraseLineageAfter(err)
 	}
 	if err != nil && !errors.Is(err, errInjected) {
 		cluster.reportViolation(ViolationInternalError, "%s: %v", p.host, err)
