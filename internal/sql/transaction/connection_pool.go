@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -29,6 +30,7 @@ type pooledConnection struct {
 	*database.Connection
 	claims   *claims // They belong to the present transaction.
 	digester writer.Digester
+	reports  database.ReportHost
 	// idleSince is the monotonic time of the last release. Whoever clears isIdle owns the connection.
 	idleSince atomic.Int64
 	isIdle    atomic.Bool
@@ -129,7 +131,9 @@ func (p *connectionPool) finishOpening(connection *pooledConnection) {
 func (p *connectionPool) newConnection() *pooledConnection {
 	connection := &pooledConnection{holdsOpenPermit: true}
 	checkCanceled := func() *query.Error { return p.database.CheckCanceled(connection.claims.ctx) }
-	connection.Connection = p.database.NewConnection(session.ModeSpeculative, checkCanceled, checkCanceled)
+	poll := func() *query.Error { return cmp.Or(checkCanceled(), connection.reports.CountPoll()) }
+	connection.Connection = p.database.NewConnection(session.ModeSpeculative, poll, checkCanceled)
+	connection.reports.Connection, connection.Config.Postgres.ReportHost = connection.Connection, &connection.reports
 	connection.ReloadsSchema = true
 	connection.Config.RecordsChangedRows = true
 	connection.Config.ChooseRowid = func(table string, candidate, logged int64) int64 {

@@ -107,6 +107,7 @@ func (t *Transaction) configureSessionLocked(locker session.RowLocker) {
 	connection := t.connection
 	connection.Session.ReadOnly, connection.Session.Locker = t.options.ReadOnly, locker
 	connection.Session.IsLocked, connection.Session.RecordsValueKeys = nil, false
+	connection.reports.IsDisabled = !t.options.ReadOnly && !t.readCommitted.isActive
 	if connection.Session.ChangeLog() != nil {
 		connection.Session.StartChangeLog(0)
 	}
