@@ -1,0 +1,56 @@
+# The tail with clients on all nodes
+
+Status: in progress
+
+Pairs are read / write, in milliseconds. Five nodes and the generator share 32 cores, with TLS, passwords and 2 GB at the rated load.
+
+## Problem
+
+The p99 was 2.8–3.0 / 5.4–5.9 against a target of 1.5 / 4.5, and 1.2–1.8 / 3.7–4.2 without TLS. Encryption takes under 5% of a node's time, so it could not explain that.
+
+## Method
+
+A throwaway build kept a histogram of every hop: each task's wait and length, each kind of peer message from its `Send` to its decoding, and a read batch's wait, reply, quorum and apply.
+It switched between up to eight variants every 1.1 s, by the clock that all processes share. Two of three hosts withheld 2 to 16 cores, and their runs ranked nothing.
+
+## Cause
+
+**The workers had stopped polling, and never resumed.** The [rule for a full machine](peak-load.md#options) stopped below 17% idle and resumed at 37%. This load leaves 22% idle with polling and 28%
+without, so the first burst decided the rest of the run. TLS only added the few percent that made such a burst likely. On a quiet host, without churn:
+
+| µs, as p50 and p99 | Polling | Not polling |
+|---|---|---|
+| The generator's delay in sending, p99 | 84 | 672 |
+| A follower's request waits for a worker, twice | 10, 544 | 46, 368 |
+| It waits for its batch to start | 54, 304 | 136, 544 |
+| A read request reaches the leader | 38, 168 | 92, 368 |
+| Its reply returns | 31, 152 | 68, 336 |
+| The batch is confirmed and applied | 116, 368 | 216, 800 |
+| A read executes | 27, 108 | 31, 124 |
+| A forwarded write | 1,472, 3,968 | 1,984, 3,968 |
+
+The first column had at most three workers on a follower, which explains its queue. Every hop costs twice as much when a thread has to wake, and the generator's polling threads then lose their processors to the waking ones.
+
+## Options
+
+Each cell is one of two runs of 36 s, in which every variant had 4 s.
+
+| Variant | p50 | p99 |
+|---|---|---|
+| Never polling | 0.61–0.67 / 2.2 | 2.7 / 4.9; 2.9 / 5.4 |
+| The old rule; it polled for 80% and 100% of the time | 0.34 / 1.6 | 2.2 / 5.4; 1.3 / 4.4 |
+| **Always polling** | 0.30–0.34 / 1.6 | 1.5 / 7.4; 1.5 / 5.4 |
+| The same with at most 3 workers on a follower, instead of 3.5 | 0.30–0.34 / 1.5 | 1.6 / 3.5; 2.0 / 4.4 |
+| With at most 2 | 0.6–0.9 / 2.4–2.7 | 5.4 / 11; 8.7 / 14 |
+| With 3, and the leader asks two voters instead of four for its own reads | 0.34–0.37 / 1.5 | 1.5 / 4.4; 1.6 / 3.7 |
+
+Polling now stops below 10% idle and resumes at 22%. The write p99 of so short a sample follows the leader's page misses, and ranks nothing.
+
+A secured node also allocated a key twice for each request to find its user, which was its largest source of garbage, and 0.7% of its time. It no longer does. That has no measurement of its own.
+
+## Wrong guesses
+
+- **Too few workers.** We expected one or two on a follower, 88% busy. There were three to five, because a request's two tasks take 25 to 30 µs each on this machine, and peers' messages as much as 40% of the time.
+- **The follower's apply in the path of its reads.** It adds 16 µs to the median batch, and 64 µs at p99.
+- **BBR's pacing**, which these machines use. On loopback it paces at over 300 Gbit/s, and a trace showed none of its timers.
+- **One expensive function.** No function of a node takes over 3% of its time, apart from the kernel's context switches.
