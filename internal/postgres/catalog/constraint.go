@@ -11,6 +11,8 @@ const (
 	ConstraintPrimaryKey ConstraintKind = "p"
 	ConstraintUnique     ConstraintKind = "u"
 	ConstraintExclusion  ConstraintKind = "x"
+	// ConstraintTrigger occurs only in the result of Trigger.DescribeConstraint.
+	ConstraintTrigger ConstraintKind = "t"
 )
 
 // Constraint is a constraint of a table.

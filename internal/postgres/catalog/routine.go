@@ -188,6 +188,10 @@ type Trigger struct {
 	Condition  *Expression `json:"condition,omitempty"`
 	Arguments  []string    `json:"arguments,omitempty"`
 	IsDisabled bool        `json:"is_disabled,omitempty"`
+	// IsConstraint marks the result of CREATE CONSTRAINT TRIGGER, which alone can be deferrable.
+	IsConstraint        bool `json:"is_constraint,omitempty"`
+	IsDeferrable        bool `json:"is_deferrable,omitempty"`
+	IsInitiallyDeferred bool `json:"is_initially_deferred,omitempty"`
 	// FormerTable and CurrentTable are the names after REFERENCING OLD TABLE and NEW TABLE, or empty.
 	FormerTable  string `json:"former_table,omitempty"`
 	CurrentTable string `json:"current_table,omitempty"`
@@ -203,6 +207,11 @@ func (t *Trigger) ListReferences() []Reference {
 		references = append(references, Reference{OID: t.Table, Column: number})
 	}
 	return references
+}
+
+// DescribeConstraint returns the constraint of a constraint trigger. It has the same OID.
+func (t *Trigger) DescribeConstraint() *Constraint {
+	return &Constraint{OID: t.OID, Name: t.Name, Kind: ConstraintTrigger, IsDeferrable: t.IsDeferrable, IsInitiallyDeferred: t.IsInitiallyDeferred, IsNoInherit: true}
 }
 
 // ListTriggers returns the triggers of table in the order in which they fire.

@@ -74,7 +74,7 @@ func refreshInheritedConstraints(c *change, parent, partition *catalog.Relation)
 			return own.Kind == inherited.Kind && (own.Check != nil && own.Name == inherited.Name || own.Check == nil && own.Columns[0] == inherited.Columns[0])
 		})
 		if index >= 0 {
-			inherited.OID = former[index].OID
+			inherited.OID, inherited.Name = former[index].OID, former[index].Name
 			former = slices.Delete(former, index, index+1)
 		} else {
 			inherited.OID = c.Scope.AllocateOID()

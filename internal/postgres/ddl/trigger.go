@@ -26,12 +26,13 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	const timingBefore, timingInstead = 1 << 1, 1 << 6
 	table := c.resolvePermittedRelation(statement.Relation, catalog.PrivilegeTrigger)
 	refuseIf(table.GetVisibleKind() != catalog.KindTable || statement.Timing == timingInstead, "a trigger on a view")
-	refuseIf(statement.Isconstraint, "a constraint trigger")
+	refuseIf(statement.Isconstraint && (statement.Constrrel != nil || statement.Replace), "a constraint trigger with FROM or OR REPLACE")
 	refuseIf(statement.Row && statement.Events&int32(catalog.EventTruncate) != 0, "TRUNCATE FOR EACH ROW")
 	routine := findTriggerRoutine(c, statement)
 	checkPartitionedTrigger(table, routine, statement.Row)
 	trigger := &catalog.Trigger{Header: catalog.Header{Name: statement.Trigname}, Table: table.OID, Routine: routine.OID,
-		Events: catalog.TriggerEvent(statement.Events), IsBefore: statement.Timing == timingBefore, IsRowLevel: statement.Row}
+		Events: catalog.TriggerEvent(statement.Events), IsBefore: statement.Timing == timingBefore, IsRowLevel: statement.Row,
+		IsConstraint: statement.Isconstraint, IsDeferrable: statement.Deferrable, IsInitiallyDeferred: statement.Initdeferred}
 	if statement.Args != nil {
 		trigger.Arguments = listStrings(statement.Args)
 	}
@@ -49,7 +50,7 @@ func createTrigger(c *change, statement *ast.CreateTrigStmt) string {
 	switch previous := findTrigger(c, table, trigger.Name); {
 	case previous == nil:
 		trigger.OID = c.Scope.AllocateOID()
-	case !statement.Replace:
+	case !statement.Replace || previous.IsConstraint:
 		fail(sqlstate.DuplicateObject, `trigger "%s" for relation "%s" already exists`, trigger.Name, table.Name)
 	default:
 		trigger.OID, trigger.Comment = previous.OID, previous.Comment

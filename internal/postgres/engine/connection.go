@@ -31,6 +31,8 @@ type Connection interface {
 	// RunStep runs one statement with the rules and locks of a client's, and returns the number of rows that it changed.
 	// An error of results is returned as a DeliveryError.
 	RunStep(sql string, parameters []query.Value, results query.ResultWriter) (changedRowCount int64, err error)
+	// RunUnrepeatableStep is RunStep for a write whose rows differ when the commit repeats the statement.
+	RunUnrepeatableStep(sql string, parameters []query.Value) error
 	// ForEachRow runs an internal statement. A function that SQLite has called may use it for a query.
 	ForEachRow(sql string, parameters []query.Value, visit func(row []query.Value) error) error
 	HasTable(name string) (bool, error)

@@ -23,7 +23,7 @@ import (
 
 // Executor runs statements on one connection. It is not safe for concurrent use.
 type Executor struct {
-	// Violations must be subscribed to the row changes and the failed rows of a connection that can write.
+	// Violations must observe the failed rows of a connection that can write.
 	Violations ViolationRecorder
 	Reports    Reports
 
@@ -64,6 +64,8 @@ type transactionState struct {
 	// immediateKeys has the constraints that SET CONSTRAINTS has named, and whether it made them immediate.
 	immediateKeys map[catalog.OID]bool
 	conflicts     []deferredConflict
+	// finalStatement is nil until a trigger is deferred.
+	finalStatement *query.Statement
 	// hasWritten disregards VALIDATE CONSTRAINT.
 	hasWritten bool
 }
@@ -214,6 +216,9 @@ func (e *Executor) getEffects() *query.Effects {
 func (e *Executor) runStatement(results query.ResultWriter) (query.Outcome, error) {
 	if e.names.user == "" && e.names.database == query.DefaultDatabase {
 		return e.runMaintenance(results)
+	}
+	if e.statement == e.transaction.finalStatement {
+		return query.Outcome{}, e.routines.FireDeferredTriggers(func(*catalog.Trigger) bool { return true })
 	}
 	plan, node, err := e.prepareStatement()
 	switch {

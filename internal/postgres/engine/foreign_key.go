@@ -244,6 +244,9 @@ func (e *Executor) explainForeignKey(isRestricted bool) *query.Error {
 
 // CheckDeferredKeys precedes a commit. It returns nil if it finds no violation, although SQLite may.
 func (e *Executor) CheckDeferredKeys() error {
+	if e.routines.Deferred.HasPending() {
+		return query.NewSQLError(sqlstate.FeatureNotSupported, "a deferred constraint trigger is not supported in this kind of write")
+	}
 	if err := e.checkDeferredConflicts(true); err != nil {
 		return err
 	}
@@ -289,7 +292,7 @@ func (e *Executor) listDeferrableKeys() (keys []catalog.TableConstraint) {
 			}
 		}
 	}
-	return keys
+	return append(keys, slices.DeleteFunc(e.listConstraintTriggers(), func(key catalog.TableConstraint) bool { return !key.IsDeferrable })...)
 }
 
 // resolveConstraints returns the constraints with name in the first schema that has any.
@@ -302,6 +305,11 @@ func (e *Executor) resolveConstraints(name *ast.RangeVar) (keys []catalog.TableC
 		for _, table := range scope.ListTablesWithConstraint(name.Relname) {
 			if table.Schema == schema {
 				keys = append(keys, catalog.TableConstraint{Table: table, Constraint: table.FindConstraint(name.Relname)})
+			}
+		}
+		for _, key := range e.listConstraintTriggers() {
+			if key.Name == name.Relname && key.Table.Schema == schema {
+				keys = append(keys, key)
 			}
 		}
 		if keys != nil {
@@ -343,7 +351,10 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	for _, key := range keys {
 		e.transaction.immediateKeys[key.OID] = !statement.Deferred
 	}
-	err := cmp.Or(e.checkImmediateKeys(), e.checkDeferredConflicts(false))
+	err := e.routines.FireDeferredTriggers(func(trigger *catalog.Trigger) bool { return !e.isTriggerDeferred(trigger) })
+	if err == nil {
+		err = cmp.Or(e.checkImmediateKeys(), e.checkDeferredConflicts(false))
+	}
 	if err != nil {
 		e.transaction.immediateKeys = previous
 	}

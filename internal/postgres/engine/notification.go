@@ -129,10 +129,10 @@ func (e *Executor) storeNotifications() error {
 			continue
 		}
 		isStored[item] = true
-		if _, err := e.connection.RunStep(sql, []query.Value{
+		if err := e.connection.RunUnrepeatableStep(sql, []query.Value{
 			query.NewInteger(allocatePendingID()), query.NewInteger(time.Now().UnixMicro()), query.NewInteger(int64(binary.LittleEndian.Uint64(inputs.ID.Seed[:]))),
 			query.NewText(e.names.database), query.NewText(item.channel), query.NewText(item.payload), query.NewInteger(e.GetProcessID()),
-		}, nil); err != nil {
+		}); err != nil {
 			return err
 		}
 	}

@@ -102,7 +102,11 @@ func (h routineHost) RunDefinition(sql string, node *ast.Node) (rowCount int64, 
 	case *ast.Node_DoStmt:
 		err = h.runBlock(statement.DoStmt)
 	case *ast.Node_LockStmt:
-		err = h.lockTables(statement.LockStmt)
+		return 0, h.lockTables(statement.LockStmt)
+	case *ast.Node_NotifyStmt:
+		return 0, h.addNotification(statement.NotifyStmt.Conditionname, statement.NotifyStmt.Payload)
+	case *ast.Node_ConstraintsSetStmt:
+		return 0, h.setConstraints(statement.ConstraintsSetStmt)
 	default:
 		outcome, err = h.runDefinition(node)
 	}

@@ -2,6 +2,7 @@ package introspect
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"quorate/internal/postgres/catalog"
@@ -105,7 +106,7 @@ func (p *printer) formatKeys(definition *catalog.Index) []string {
 			keys[position] += " COLLATE " + types.QuoteIdentifier(p.scope.ListCollations()[key.Collation])
 		}
 		if _, isDefault := p.findOperatorClass(definition, key); !isDefault {
-			keys[position] += " " + types.QuoteIdentifier(key.OperatorClass)
+			keys[position] += " " + p.formatOperatorClass(key.OperatorClass)
 		}
 		keys[position] += deparse.FormatOrder(key.IsDescending, key.HasNullsFirst)
 	}
@@ -194,4 +195,16 @@ func (p *printer) formatConstraint(table *catalog.Relation, constraint *catalog.
 	}
 	return sql + selectValue(constraint.IsDeferrable, " DEFERRABLE", "") + selectValue(constraint.IsInitiallyDeferred, " INITIALLY DEFERRED", "") +
 		selectValue(constraint.IsNotValid, " NOT VALID", "")
+}
+
+// extensionsByClass holds the extension of each operator class that is not built in, and not the default of its type.
+var extensionsByClass = map[string]string{
+	"gin_trgm_ops": "pg_trgm", "gist_trgm_ops": "pg_trgm", "citext_pattern_ops": "citext", "gin_hstore_ops": "hstore", "gist_hstore_ops": "hstore",
+}
+
+func (p *printer) formatOperatorClass(name string) string {
+	if extension := p.scope.FindExtension(extensionsByClass[name]); extension != nil && !slices.Contains(p.scope.ResolveExtensions(""), extension) {
+		return p.scope.QualifyName(extension.Schema, name)
+	}
+	return types.QuoteIdentifier(name)
 }

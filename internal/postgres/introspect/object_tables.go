@@ -216,7 +216,7 @@ func addTypes(b *builder) {
 			b.setColumns("typacl", b.formatACL(object, header.ACL))
 		}
 		b.addType(dataType.Array, header.Schema, arrayFunctions)
-		b.setColumns("typowner", header.GetOwner())
+		b.setColumns("typowner", header.GetOwner(), "typcollation", dataType.Array.CollationOID)
 	}
 }
 

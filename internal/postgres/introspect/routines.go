@@ -137,6 +137,9 @@ func addTriggers(b *builder) {
 		b.addRow("oid", trigger.OID, "tgrelid", trigger.Table, "tgname", trigger.Name, "tgfoid", trigger.Routine,
 			"tgtype", int(trigger.Events)|selectValue(trigger.IsRowLevel, rowBit, 0)|selectValue(trigger.IsBefore, beforeBit, 0),
 			"tgenabled", selectValue(trigger.IsDisabled, "D", "O"), "tgnargs", len(trigger.Arguments), "tgattr", trigger.Columns, "tgargs", query.NewBlob(arguments))
+		if trigger.IsConstraint {
+			b.setColumns("tgconstraint", trigger.OID, "tgdeferrable", trigger.IsDeferrable, "tginitdeferred", trigger.IsInitiallyDeferred)
+		}
 		b.setColumns("tgoldtable", trigger.FormerTable, "tgnewtable", trigger.CurrentTable)
 		if trigger.Condition != nil {
 			b.setColumns("tgqual", trigger.Condition.SQL)
@@ -326,8 +329,9 @@ func (p *printer) formatTrigger(trigger *catalog.Trigger) string {
 			events[len(events)-1] += " OF " + names[1:len(names)-1]
 		}
 	}
-	text := "CREATE TRIGGER " + types.QuoteIdentifier(trigger.Name) + selectValue(trigger.IsBefore, " BEFORE ", " AFTER ") + strings.Join(events, " OR ")
+	text := selectValue(trigger.IsConstraint, "CREATE CONSTRAINT TRIGGER ", "CREATE TRIGGER ") + types.QuoteIdentifier(trigger.Name) + selectValue(trigger.IsBefore, " BEFORE ", " AFTER ") + strings.Join(events, " OR ")
 	text += " ON " + selectValue(p.isPretty, p.scope.FormatRelation(table), p.scope.QualifyName(table.Schema, table.Name)) +
+		selectValue(trigger.IsConstraint, formatDeferrability(trigger), "") +
 		selectValue(trigger.FormerTable+trigger.CurrentTable != "", " REFERENCING", "") +
 		selectValue(trigger.FormerTable != "", " OLD TABLE AS "+types.QuoteIdentifier(trigger.FormerTable), "") +
 		selectValue(trigger.CurrentTable != "", " NEW TABLE AS "+types.QuoteIdentifier(trigger.CurrentTable), "") + " FOR EACH " + selectValue(trigger.IsRowLevel, "ROW ", "STATEMENT ")
@@ -335,4 +339,8 @@ func (p *printer) formatTrigger(trigger *catalog.Trigger) string {
 		text += "WHEN (" + p.formatTriggerCondition(trigger) + ") "
 	}
 	return text + p.formatTriggerAction(trigger)
+}
+
+func formatDeferrability(trigger *catalog.Trigger) string {
+	return selectValue(trigger.IsDeferrable, "", " NOT") + " DEFERRABLE INITIALLY " + selectValue(trigger.IsInitiallyDeferred, "DEFERRED", "IMMEDIATE")
 }

@@ -15,8 +15,8 @@ import (
 
 // runDefinition runs a statement that is no query or write. Only the query of CREATE TABLE AS can read variables.
 func (f *frame) runDefinition(sql string, node *ast.Node, stack variableStack) (rowCount int64, err error) {
-	if f.runner.writeDepth > 0 {
-		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "a definition in a trigger is not supported")
+	if f.runner.writeDepth > 0 && node.GetNotifyStmt() == nil && node.GetLockStmt() == nil {
+		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "a definition in a BEFORE trigger, or in a trigger on TRUNCATE, is not supported")
 	}
 	if err := f.runner.beginWrite("a definition", true); err != nil {
 		return 0, err

@@ -39,6 +39,8 @@ type Host interface {
 	SaveSettings() (restore func() error)
 	// SwitchSetting implements a clause SET of a routine. restore must follow, even after an error.
 	SwitchSetting(name, value string) (restore func() error, err error)
+	// TryToDefer precedes the firing of a deferrable trigger. definer is the last argument of SwitchRole.
+	TryToDefer(trigger *catalog.Trigger) (isDeferred bool, definer catalog.OID, err error)
 	// SwitchRole makes the statement run as role, or as the session if that is 0.
 	SwitchRole(role catalog.OID) (previous catalog.OID, err error)
 }
@@ -56,6 +58,8 @@ const (
 // Runner runs the routines of one connection. It is not safe for concurrent use.
 type Runner struct {
 	Host Host
+	// Deferred lasts for a transaction. The Host must make it follow the savepoints.
+	Deferred DeferredLog
 
 	// The caches are valid for one version of a database. A siteKey has the index of its search path.
 	version         uint64

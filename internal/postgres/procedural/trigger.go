@@ -1,6 +1,7 @@
 package procedural
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,7 +44,7 @@ type triggerState struct {
 	queuedBytes int
 	// statementFirings holds indexes into queue.
 	statementFirings map[statementFiring]int
-	// writeDepth counts the writes and AFTER triggers in progress, which rely on the definitions of their tables.
+	// writeDepth counts the writes in progress, which rely on the definitions of their tables.
 	writeDepth int
 	// writeCount counts the statements of routines that have changed tables.
 	writeCount int
@@ -81,24 +82,46 @@ func (r *Runner) FireTriggers() error { return r.fireQueuedTriggers(0) }
 
 // fireQueuedTriggers fires and removes the entries of the queue from the index start on.
 func (r *Runner) fireQueuedTriggers(start int) error {
-	r.writeDepth++
-	defer func() { r.writeDepth-- }()
 	// PostgreSQL runs the actions of foreign keys after the write, so their triggers follow its own.
 	slices.SortStableFunc(r.queue[start:], func(left, right queuedFiring) int { return left.actionDepth - right.actionDepth })
 	for index := start; index < len(r.queue); index++ {
 		if r.queue[index].isSkipped {
 			continue
 		}
-		call := r.queue[index].firing
-		former, rest := types.CutRow(nil, r.queue[index].packed)
-		call.former = former
-		call.current, _ = types.CutRow(nil, rest)
-		if _, err := r.fireTrigger(call, r.queue[start:]); err != nil {
+		if err := r.fireOrDefer(r.queue[index], r.queue[start:]); err != nil {
 			return err
 		}
 	}
 	r.truncateQueue(start)
 	return nil
+}
+
+func (q *queuedFiring) unpackRows() firing {
+	call, rest := q.firing, []byte(nil)
+	call.former, rest = types.CutRow(nil, q.packed)
+	call.current, _ = types.CutRow(nil, rest)
+	return call
+}
+
+func (r *Runner) fireOrDefer(queued queuedFiring, changes []queuedFiring) error {
+	if queued.trigger.IsDeferrable {
+		if isDeferred, definer, err := r.Host.TryToDefer(queued.trigger); isDeferred {
+			return cmp.Or(err, r.Deferred.addEntry(deferredEntry{queuedFiring: queued, definer: definer}))
+		}
+	}
+	_, err := r.fireTrigger(queued.unpackRows(), changes)
+	return err
+}
+
+// checkUnchanged fails if the columns of table are no longer those of its queued rows.
+func checkUnchanged(scope catalog.Scope, table *catalog.Relation) error {
+	current := scope.FindRelationByOID(table.OID)
+	if current == table || current != nil && slices.EqualFunc(current.Columns, table.Columns, func(left, right catalog.Column) bool {
+		return left.Type == right.Type && left.IsDropped == right.IsDropped
+	}) {
+		return nil
+	}
+	return query.NewSQLError(sqlstate.ObjectInUse, `cannot alter table "%s" because it has pending trigger events`, table.Name)
 }
 
 // FireTruncateTriggers fires either the BEFORE or the AFTER triggers of tables.
@@ -213,7 +236,9 @@ func (f *frame) declareTriggerVariables(call firing) error {
 // changes holds the entries of the queue that belong to the statement of an AFTER trigger.
 func (r *Runner) fireTrigger(call firing, changes []queuedFiring) (row []query.Value, err error) {
 	var routine *compiledRoutine
-	if call.trigger.Routine == catalog.TextSearchTriggerOID {
+	if err := checkUnchanged(r.Host.GetScope(), call.table); err != nil {
+		return nil, err
+	} else if call.trigger.Routine == catalog.TextSearchTriggerOID {
 		routine, err = r.loadBuiltInTrigger(call.trigger, call.table)
 	} else {
 		routine, err = r.loadRoutine(call.trigger.Routine)

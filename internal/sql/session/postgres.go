@@ -74,7 +74,7 @@ func (s *Session) getExecutor() *engine.Executor {
 		state.executor = engine.NewExecutor(&state.connection)
 		state.executor.Reports.Host = state.config.ReportHost
 		if s.mode != ModeRead {
-			s.Changes.Subscribe(&state.executor.Violations)
+			state.executor.Subscribe(s.Changes)
 		}
 	}
 	return state.executor
@@ -101,6 +101,20 @@ func (p *postgresState) checkDeferredKeys() error {
 		return nil
 	}
 	return p.executor.CheckDeferredKeys()
+}
+
+// FireDeferredTriggers must follow the last statement of a transaction that will commit. environment has an ordinal of its own.
+func (s *Session) FireDeferredTriggers(environment Environment) error {
+	if s.postgres.executor == nil || s.postgres.executor.FindFinalStatement() == nil {
+		return nil
+	}
+	counters := s.Counters()
+	defer s.SetCounters(counters)
+	outcome, err := s.Run(s.postgres.executor.FindFinalStatement(), new(environment), &query.Recorder{})
+	if outcome.Error != nil {
+		return outcome.Error
+	}
+	return err
 }
 
 func (s *Session) getPostgresInputs() engine.Inputs {

@@ -79,6 +79,12 @@ func (c *postgresConnection) RunStep(sql string, parameters []query.Value, resul
 	return runStep()
 }
 
+// RunUnrepeatableStep implements engine.Connection.
+func (c *postgresConnection) RunUnrepeatableStep(sql string, parameters []query.Value) error {
+	_, err := c.runStep(sql, parameters, nil)
+	return err
+}
+
 func (c *postgresConnection) runStep(sql string, parameters []query.Value, results query.ResultWriter) (changedRowCount int64, err error) {
 	s, r := c.session, &c.run
 	c.step.SQL, c.step.Parameters = sql, parameters

@@ -21,3 +21,6 @@ DROP EXTENSION IF EXISTS "uuid-ossp";
 INSERT INTO item (name) VALUES ('d');
 -- refused
 CREATE EXTENSION file_fdw;
+CREATE EXTENSION IF NOT EXISTS citext;
+CREATE TABLE mailing (recipients citext[]);
+SELECT attcollation = typcollation FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attname = 'recipients';
