@@ -217,7 +217,16 @@ type statementRunner struct {
 }
 
 // runSelectedStatements runs the selected statements of unit until one fails, and sets unit.outcome. filter may be nil.
-func (r *statementRunner) runSelectedStatements(unit *writeUnit, filter ReplayFilter) (err error) {
+func (r *statementRunner) runSelectedStatements(unit *writeUnit, filter ReplayFilter) error {
+	if err := r.runClientStatements(unit, filter); err != nil || r.session.TransactionTraits()&session.TraitStateful == 0 {
+		return err
+	}
+	environment := unit.command.Environment
+	environment.Ordinal = len(unit.command.Request.Statements) + unit.end
+	return r.session.FireDeferredTriggers(environment)
+}
+
+func (r *statementRunner) runClientStatements(unit *writeUnit, filter ReplayFilter) (err error) {
 	connection, command := r.session, unit.command
 	connection.SetCounters(unit.counters)
 	if command.isTransaction() {
