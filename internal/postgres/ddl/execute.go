@@ -23,8 +23,10 @@ type Storage interface {
 	// QueryRow runs any other statement, and returns a copy of its first row, or nil.
 	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)
 	HasDeferredViolations() bool
-	// ExcludeWrites locks the SQLite table with name against the writes of other transactions.
+	// ExcludeWrites locks the SQLite table with name against the writes and the locks of other transactions.
 	ExcludeWrites(name string) error
+	// ExcludeOnlyWrites is ExcludeWrites, but permits FOR UPDATE and the weaker clauses.
+	ExcludeOnlyWrites(name string) error
 	// UseDatabase gives the definitions that functions and formats see from now on.
 	UseDatabase(database *catalog.Database)
 }
@@ -103,7 +105,7 @@ func Execute(context Context, node *ast.Node) (result Result, err error) {
 	}
 	if c.hasChanges {
 		if node.GetCommentStmt() == nil && node.GetGrantStmt() == nil {
-			lockChangedTables(c)
+			lockChangedTables(c, node)
 		}
 		storeChanges(c)
 		c.result.Catalog = c.editor.Catalog

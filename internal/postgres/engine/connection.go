@@ -43,12 +43,13 @@ type Connection interface {
 	OfferSubstitute(sql string) (isDone bool, _ error)
 	// DeferForeignKeys defers every foreign key, or ends that and forgets the violations since. It outdates SQLite's programs.
 	DeferForeignKeys(isDeferred bool) error
-	// LockTable locks the SQLite table with name. Its error is returned as a DeliveryError.
-	LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error
-	// LockValue is LockTable for an exclusive lock of a value of the table.
+	// AcquireTableLock locks the SQLite table with name. Its error is returned as a DeliveryError.
+	AcquireTableLock(name string, mode rowlock.TableMode, failsIfLocked bool) error
+	// LockValue is AcquireTableLock for an exclusive lock of a value of the table.
 	LockValue(name string, hash uint64) error
-	// ExcludeWrites is LockTable before a change of the table's definition.
+	// ExcludeWrites and ExcludeOnlyWrites implement ddl.Storage.
 	ExcludeWrites(name string) error
+	ExcludeOnlyWrites(name string) error
 
 	// ExecuteDefinition and RedefineTables implement ddl.Storage.
 	ExecuteDefinition(sql string) error

@@ -152,6 +152,9 @@ func (*definitionRecorder) RedefineTables(map[string]string) error { return nil 
 
 func (*definitionRecorder) ExcludeWrites(string) error { return nil }
 
+// ExcludeOnlyWrites implements ddl.Storage.
+func (*definitionRecorder) ExcludeOnlyWrites(string) error { return nil }
+
 // QueryRow runs only the queries that decide, for example, whether TRUNCATE assigns storages, on which later names depend.
 func (r *definitionRecorder) QueryRow(sql string, _ ...query.Value) ([]query.Value, error) {
 	if !ddl.AffectsCatalog(sql) {
@@ -193,23 +196,18 @@ func MayDefineObjects(statement *query.Statement) bool {
 	return statement.Analysis.ChangesSchema
 }
 
-// tableLockModes is indexed by PostgreSQL's number of a mode, from ROW EXCLUSIVE on. The weaker modes only keep a table
-// from being dropped, and a schema change fails the transaction instead. No mode blocks a plain query.
-var tableLockModes = map[int32]rowlock.Mode{
-	3: rowlock.ModeCommutative, 4: rowlock.ModeCommutative, 5: rowlock.ModeShared, 6: rowlock.ModeExclusive, 7: rowlock.ModeExclusive, 8: rowlock.ModeExclusive,
-}
-
+// lockTables takes no lock that blocks a plain query.
 func (e *Executor) lockTables(statement *ast.LockStmt) error {
 	for _, node := range statement.Relations {
 		relation, err := e.resolveRelation(node.GetRangeVar())
 		if err == nil {
 			err = e.names.scope.Actor.CheckPrivilege(relation, getLockPrivileges(statement.Mode))
 		}
-		if mode, needsLock := tableLockModes[statement.Mode]; err == nil && needsLock {
+		if mode := rowlock.TableMode(statement.Mode); err == nil && (mode >= rowlock.TableRowExclusive || relation.Kind == catalog.KindTable) {
 			if relation.Kind != catalog.KindTable {
 				return query.NewSQLError(sqlstate.FeatureNotSupported, `LOCK TABLE is supported only for tables, and "%s" is none`, relation.Name)
 			}
-			err = e.connection.LockTable(e.names.scope.GetStorageTable(relation).GetSource(), mode, statement.Nowait)
+			err = e.connection.AcquireTableLock(e.names.scope.GetStorageTable(relation).GetSource(), mode, statement.Nowait)
 		}
 		if err != nil {
 			return err

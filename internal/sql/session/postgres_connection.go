@@ -178,7 +178,7 @@ func (c *postgresConnection) HasDeferredViolations() bool { return c.session.Has
 
 func (c *postgresConnection) ExcludeWrites(name string) error {
 	c.session.ChangedRows.ChangesDefinition = true
-	return c.LockTable(name, rowlock.ModeExclusive, false)
+	return c.AcquireTableLock(name, rowlock.TableAccessExclusive, false)
 }
 
 // DeferForeignKeys implements engine.Connection.
