@@ -54,7 +54,29 @@ func DecodeCompact(encoded []byte) (_ Compact, fits bool) {
 			return Compact(word*powersOfTen[shift].low<<compactScaleBits) | Compact(length-exponent+shift), true
 		}
 	}
+	if scale := len(encoded) - 1; uint(scale) <= maxCompactScale && encoded[0] == headerZero {
+		return Compact(scale), true
+	}
 	return Decode(encoded).ConvertToCompact()
+}
+
+// AppendEncoded is Number.AppendEncoded.
+func (c Compact) AppendEncoded(output []byte) []byte {
+	coefficient, scale := uint64(c.getCoefficient()), c.getScale()
+	if c.getCoefficient() <= 0 || scale > -minShortExponent {
+		return c.Expand().AppendEncoded(output)
+	}
+	var buffer [20]byte
+	start, end := len(buffer), len(buffer)
+	for ; coefficient > 0; coefficient /= 10 {
+		start--
+		buffer[start] = '0' + byte(coefficient%10)
+	}
+	for buffer[end-1] == '0' {
+		end--
+	}
+	output = append(append(output, byte(headerZero+len(buffer)-start-scale-minShortExponent+2)), buffer[start:end]...)
+	return appendRepeated(output, ' ', min(len(buffer)-end, scale))
 }
 
 // raiseScale requires that scale is at least that of c.

@@ -41,6 +41,9 @@ func TestCompactAgreesWithNumber(t *testing.T) {
 			t.Fatalf("seed %d: Compare of %s and %s = %d, expected %d", seed, x, y, actual, expected)
 		}
 		encoded := x.AppendEncoded([]byte("9999999999")[:0])
+		if actual := left.AppendEncoded(nil); !slices.Equal(actual, encoded) {
+			t.Fatalf("seed %d: AppendEncoded of %s = %q, expected %q", seed, x, actual, encoded)
+		}
 		for _, input := range [][]byte{encoded, slices.Clip(encoded)} {
 			if actual, fits := DecodeCompact(input); !fits || actual != left {
 				t.Fatalf("seed %d: DecodeCompact(%q) = %s, %t, expected %s", seed, input, actual.Expand(), fits, x)

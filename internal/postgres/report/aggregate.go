@@ -1,7 +1,9 @@
 package report
 
 import (
+	"math"
 	"slices"
+	"strings"
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
@@ -141,6 +143,9 @@ func (p *planner) planGroupingSets(r relation, s *ir.Select, keys []groupKey, ou
 	return r.addOperator(all, "AGGREGATE EACH GROUPING SET", rowCount), columns[:1+len(keys)]
 }
 
+// sumOfSquares is a kind that addCall turns into vector.Sum.
+const sumOfSquares vector.AggregateKind = math.MaxUint8
+
 // aggregateList turns the aggregates of one query into calls of an operator.
 type aggregateList struct {
 	*planner
@@ -150,9 +155,14 @@ type aggregateList struct {
 	// results has the value of each of nodes.
 	results []vector.Expression
 	calls   []vector.AggregateCall
-	// callNodes has the aggregate for which each of calls was made.
-	callNodes   []*ir.Aggregate
+	// requests has the arguments of addCall for each of calls.
+	requests    []callRequest
 	hasDistinct bool
+}
+
+type callRequest struct {
+	node *ir.Aggregate
+	kind vector.AggregateKind
 }
 
 // compileAggregates prepares input, which will be grouped by keys, for the aggregates in outputs.
@@ -216,13 +226,21 @@ func (l *aggregateList) compileAggregate(node *ir.Aggregate) vector.Expression {
 	case isExact && function.Name == "sum":
 		return l.addCall(node, vector.Sum, types.Numeric)
 	case isExact && function.Name == "avg":
-		division := builtin.FindOperators("/")[slices.IndexFunc(builtin.FindOperators("/"), func(o *builtin.Operator) bool { return o.Left == types.Numeric && o.Right == types.Numeric })]
 		operands := []vector.Expression{l.addCall(node, vector.Sum, types.Numeric), convertToNumeric(l.addCall(node, vector.Count, types.Int8), types.Int8)}
-		return vector.NewCall(division.Function, types.Numeric, operands, nil)
+		return applyNumericOperator("/", operands...)
+	case isExact && (strings.HasPrefix(function.Name, "stddev") || strings.HasPrefix(function.Name, "var")):
+		operands := []vector.Expression{l.addCall(node, vector.Count, types.Int8), l.addCall(node, vector.Sum, types.Numeric), l.addCall(node, sumOfSquares, types.Numeric)}
+		return vector.NewCall(function.NewMomentsFunction(), types.Numeric, operands, nil)
 	case function.NewAccumulator == nil || function.Name == "regr_count":
 		refuse("the aggregate %s", function.Name)
 	}
 	return l.addCall(node, vector.General, node.Type)
+}
+
+func applyNumericOperator(name string, operands ...vector.Expression) vector.Expression {
+	overloads := builtin.FindOperators(name)
+	index := slices.IndexFunc(overloads, func(o *builtin.Operator) bool { return o.Left == types.Numeric && o.Right == types.Numeric })
+	return vector.NewCall(overloads[index].Function, types.Numeric, operands, nil)
 }
 
 func convertToNumeric(value vector.Expression, t *types.Type) vector.Expression {
@@ -240,9 +258,9 @@ func haveSameRows(left, right *ir.Aggregate) bool {
 // addCall returns the column, of type t, for the rows and arguments of node. Equal calls share one.
 func (l *aggregateList) addCall(node *ir.Aggregate, kind vector.AggregateKind, t *types.Type) *vector.Column {
 	call, arguments := vector.AggregateCall{Kind: kind, Function: node.Function}, node.Arguments
-	for index, other := range l.calls {
-		if kind != vector.General && other.Kind == kind && other.Result.Type == t.GetBase() && haveSameRows(node, l.callNodes[index]) {
-			return other.Result
+	for index, other := range l.requests {
+		if result := l.calls[index].Result; kind != vector.General && other.kind == kind && result.Type == t.GetBase() && haveSameRows(node, other.node) {
+			return result
 		}
 	}
 	if node.IsWithinGroup {
@@ -265,11 +283,14 @@ func (l *aggregateList) addCall(node *ir.Aggregate, kind vector.AggregateKind, t
 	if node.IsDistinct && kind != vector.Minimum && kind != vector.Maximum {
 		call.Conditions = append(call.Conditions, l.markFirstRows(slices.Concat(call.Arguments, call.Conditions)))
 	}
-	if call.ArgumentTypes = listTypes(arguments); kind == vector.Sum && t == types.Numeric {
+	if call.ArgumentTypes = listTypes(arguments); kind == vector.Sum && t == types.Numeric || kind == sumOfSquares {
 		call.Arguments[0] = convertToNumeric(call.Arguments[0], call.ArgumentTypes[0])
 	}
+	if kind == sumOfSquares {
+		call.Kind, call.Arguments[0] = vector.Sum, applyNumericOperator("*", call.Arguments[0], call.Arguments[0])
+	}
 	call.Result = l.execution.NewColumn(t)
-	l.calls, l.callNodes = append(l.calls, call), append(l.callNodes, node)
+	l.calls, l.requests = append(l.calls, call), append(l.requests, callRequest{node, kind})
 	return call.Result
 }
 

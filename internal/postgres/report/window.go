@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/types"
 	"quorate/internal/postgres/vector"
 	"quorate/internal/query"
 )
@@ -39,7 +40,7 @@ func (p *planner) planWindows(r relation, outputs []ir.Expr) relation {
 func (p *planner) compileWindowCall(r *relation, node *ir.Aggregate) vector.WindowCall {
 	function := node.Function
 	call := vector.WindowCall{Function: function, ArgumentTypes: listTypes(node.Arguments), Result: p.execution.NewColumn(node.Type), End: vector.FrameBound{Kind: vector.PeerBound}}
-	if function.Native == "" && function.NewAccumulator == nil || function.Name == "regr_count" {
+	if function.Native == "" && function.NewAccumulator == nil || function.Name == "regr_count" || function.Native == "" && node.Type.Length < 0 && node.Type != types.Numeric {
 		refuse("the window function %s", function.Name)
 	}
 	for _, argument := range node.Arguments {

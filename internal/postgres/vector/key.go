@@ -150,7 +150,7 @@ func appendSortKey(output []byte, keys []SortKey, vectors []*vector, row int) []
 		case key.Column.class == classInteger:
 			output = appendIntegerKey(output, v.words[row])
 		case v.isDecimal:
-			output = append(types.TrimPadding(numeric.Compact(v.words[row]).Expand().AppendEncoded(append(output, markerBytes))), 0)
+			output = append(types.TrimPadding(numeric.Compact(v.words[row]).AppendEncoded(append(output, markerBytes))), 0)
 		default:
 			output = appendValueKey(output, v.values[row], key.Column.Type.Collation)
 		}

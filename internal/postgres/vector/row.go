@@ -188,7 +188,7 @@ func (s *rowSource) getValue(a *arena, reference rowReference, field int) query.
 	case byte(query.KindBlob):
 		return query.NewBlob(row[word>>32:][:uint32(word)])
 	case tagCompact:
-		return a.encodeNumber(numeric.Compact(word).Expand())
+		return a.encodeCompact(numeric.Compact(word))
 	}
 	return query.Value{}
 }

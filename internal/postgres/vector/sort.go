@@ -3,7 +3,6 @@ package vector
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"encoding/binary"
 	"slices"
 
@@ -61,9 +60,13 @@ func (s *Sort) run(x *Execution, r request, consume consumer) {
 	}
 	rows, heaps := x.newSpool(append([]*Column{nil}, r.columns...), unpartitioned), make([]keyHeap, len(x.workers))
 	s.Input.run(x, input, func(b *batch) {
+		lowest := &heaps[b.index]
+		if b = lowest.omitHigherRows(b, s.Keys[0], int(s.NeededCount)); b == nil {
+			return
+		}
 		keys := b.encodeSortKeys(s.Keys)
 		if s.NeededCount > 0 && s.NeededCount <= maxHeapCount {
-			selected := heaps[b.index].selectLowest(b, keys.values, int(s.NeededCount))
+			selected := lowest.selectLowest(b, keys.values, b.getColumn(s.Keys[0].Column), int(s.NeededCount))
 			if b, keys = b.selectRows(selected), keys.gather(&b.arena, selected); b == nil {
 				return
 			}
@@ -101,12 +104,16 @@ func (s *spool) countLeadingPartitions(rowCount int64) int {
 	return partitionCount
 }
 
-// emitSorted passes the rows of partition in order. It divides a large one into ranges of keys.
 func emitSorted(w *worker, rows *spool, partition int, consume consumer) {
+	visitSorted(w, rows, partition, func(source *rowSource) { source.emitRows(w, func(b *batch, _ int) { consume(b) }) })
+}
+
+// visitSorted passes the rows of partition in order. It divides a large one into ranges of keys, and passes one at a time.
+func visitSorted(w *worker, rows *spool, partition int, visit func(source *rowSource)) {
 	if rows.isTooLarge(partition, sortRowBytes) {
 		divided := rows.dividePartition(w, partition, sampleSplitters(w, rows, partition).choosePartition)
 		for next := range partitionCount {
-			emitSorted(w, divided, next, consume)
+			visitSorted(w, divided, next, visit)
 		}
 		divided.release()
 		return
@@ -114,7 +121,7 @@ func emitSorted(w *worker, rows *spool, partition int, consume consumer) {
 	var held reservation
 	source := rows.loadPartition(w, partition, &held, sortRowBytes)
 	source.sortRows(w)
-	source.emitRows(w, func(b *batch, _ int) { consume(b) })
+	visit(source)
 	held.resize(&w.execution.memory, 0)
 }
 
@@ -188,49 +195,4 @@ func (s *rowSource) sortRows(w *worker) {
 	for index := range entries {
 		s.references[index] = entries[index].reference
 	}
-}
-
-// keyHeap holds the lowest keys that one worker has seen, with the highest of them first. It implements heap.Interface.
-type keyHeap struct {
-	keys      [][]byte
-	byteCount int
-	memory    reservation
-}
-
-func (h *keyHeap) Len() int { return len(h.keys) }
-
-func (h *keyHeap) Less(left, right int) bool { return bytes.Compare(h.keys[left], h.keys[right]) > 0 }
-
-func (h *keyHeap) Swap(left, right int) { h.keys[left], h.keys[right] = h.keys[right], h.keys[left] }
-
-func (h *keyHeap) Push(key any) { h.keys = append(h.keys, key.([]byte)) }
-
-func (*keyHeap) Pop() any { panic("keyHeap.Pop: the heap only grows") }
-
-// selectLowest adds keys, and returns the rows whose key is among the lowest count so far.
-func (h *keyHeap) selectLowest(b *batch, keys []query.Value, count int) []int32 {
-	const sliceBytes = 24
-	// The rows of a table often ascend in a descending key, and each would then displace another.
-	isReversed := bytes.Compare(keys[0].Bytes(), keys[len(keys)-1].Bytes()) > 0
-	for index := range keys {
-		if isReversed {
-			index = len(keys) - 1 - index
-		}
-		if key := keys[index].Bytes(); len(h.keys) < count {
-			heap.Push(h, slices.Clone(key))
-			h.byteCount += sliceBytes + len(key)
-		} else if bytes.Compare(key, h.keys[0]) < 0 {
-			h.byteCount += max(len(key)-cap(h.keys[0]), 0)
-			h.keys[0] = append(h.keys[0][:0], key...)
-			heap.Fix(h, 0)
-		}
-	}
-	h.memory.resize(&b.execution.memory, h.byteCount)
-	rows := b.rows.allocate(len(keys))[:0]
-	for row, key := range keys {
-		if bytes.Compare(key.Bytes(), h.keys[0]) <= 0 {
-			rows = append(rows, int32(row))
-		}
-	}
-	return rows
 }

@@ -89,6 +89,11 @@ var operatorBuilders = map[string]operatorBuilder{
 	"sort": func(_ *Execution, input, _ *Values) (Operator, []*Column) {
 		return &Sort{Input: input, Keys: []SortKey{{Column: input.Columns[2], IsDescending: true}}}, input.Columns
 	},
+	"window without partitions": func(x *Execution, input, _ *Values) (Operator, []*Column) {
+		offset := WindowCall{Function: builtin.FindFunctions("lead")[0], Arguments: input.Columns[1:2], Count: 1000, Result: x.NewColumn(types.Text)}
+		count := WindowCall{Function: builtin.FindFunctions("count")[0], Arguments: input.Columns[:1], Start: FrameBound{RowBound, -300}, End: FrameBound{Kind: PeerBound}, Result: x.NewColumn(types.Int8)}
+		return &Window{input, nil, []SortKey{{Column: input.Columns[2]}}, []WindowCall{offset, count}}, append(input.Columns, offset.Result, count.Result)
+	},
 	"window": func(x *Execution, input, _ *Values) (Operator, []*Column) {
 		call := WindowCall{Function: builtin.FindFunctions("row_number")[0], Result: x.NewColumn(types.Int8)}
 		return &Window{input, input.Columns[1:2], []SortKey{{Column: input.Columns[2]}}, []WindowCall{call}}, append(input.Columns, call.Result)
@@ -128,7 +133,7 @@ func TestAPartitionBeyondTheBudgetFails(t *testing.T) {
 	x := openExecution(t)
 	input := &Values{Columns: []*Column{x.NewColumn(types.Text)}, Rows: slices.Repeat([][]query.Value{{query.NewText(strings.Repeat("x", 1000))}}, 20000)}
 	x.memory.ceilingBytes, x.memory.guaranteedBytes, x.memory.optionalCeilingBytes = 16<<20, 0, 0
-	_, err := x.Run(&Window{Input: input}, input.Columns)
+	_, err := x.Run(&Join{Build: input, Probe: &Values{Rows: [][]query.Value{nil}}, PassesPairs: true}, input.Columns)
 	require.ErrorIs(t, err, ErrMemoryExhausted)
 }
 

@@ -23,10 +23,10 @@ func selectPartition(hash uint64, level int) uint8 {
 
 // run is a sequence of rows of one task, ordered by partition. It is in either data or file.
 type run struct {
-	task       int
-	data       []byte
-	file       File
-	fileOffset int64
+	task, rowCount int
+	data           []byte
+	file           File
+	fileOffset     int64
 	// offsets has the start of each partition, and the end of the last.
 	offsets [partitionCount + 1]uint32
 }
@@ -105,7 +105,7 @@ func (s *spool) flush(writer *spoolWriter) {
 	if size == 0 {
 		return
 	}
-	added := &run{task: writer.task}
+	added := &run{task: writer.task, rowCount: len(writer.offsets)}
 	if s.execution.memory.tryReserve(size) {
 		added.data = make([]byte, size)
 		writer.arrangeRows(added, added.data)

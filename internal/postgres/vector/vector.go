@@ -61,12 +61,17 @@ func (v *vector) getValue(a *arena, row int) query.Value {
 	case v.nulls != nil && v.nulls[row]:
 		return query.Value{}
 	case v.isDecimal:
-		return a.encodeNumber(numeric.Compact(v.words[row]).Expand())
+		return a.encodeCompact(numeric.Compact(v.words[row]))
 	}
 	return query.NewInteger(v.words[row])
 }
 
 func (a *arena) encodeNumber(number numeric.Number) query.Value {
+	a.scratch = number.AppendEncoded(a.scratch[:0])
+	return a.copyValue(query.NewTextBytes(a.scratch))
+}
+
+func (a *arena) encodeCompact(number numeric.Compact) query.Value {
 	a.scratch = number.AppendEncoded(a.scratch[:0])
 	return a.copyValue(query.NewTextBytes(a.scratch))
 }
@@ -137,7 +142,8 @@ func (v *vector) convertToWords(a *arena, c class) *vector {
 		case isNullValue(value):
 			converted.setNull(a, row)
 		case c == classDecimal:
-			word, fits := numeric.DecodeCompact(value.Bytes())
+			a.scratch = append(slices.Grow(a.scratch[:0], 16), value.Bytes()...) // Spare capacity makes the decoding faster.
+			word, fits := numeric.DecodeCompact(a.scratch)
 			if converted.words[row] = int64(word); !fits {
 				return v
 			}

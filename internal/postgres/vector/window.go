@@ -1,7 +1,6 @@
 package vector
 
 import (
-	"bytes"
 	"slices"
 
 	"quorate/internal/postgres/builtin"
@@ -39,7 +38,7 @@ type WindowCall struct {
 	Result *Column
 }
 
-// Window adds the results of Calls. The rows with one value of PartitionKeys must fit in memory, and leave in the order of OrderKeys.
+// Window adds the results of Calls. The rows with one value of PartitionKeys leave in the order of OrderKeys.
 type Window struct {
 	Input         Operator
 	PartitionKeys []*Column
@@ -87,68 +86,42 @@ func (n *Window) run(x *Execution, r request, consume consumer) {
 		rows.writeRows(b, append(vectors, b.getColumns(passed)...), b.hashKeys(n.PartitionKeys))
 	})
 	rows.finish()
-	rowBytes := sortRowBytes + 1 + len(n.Calls)*valueBytes
-	rows.forEachPartition(rowBytes, func(w *worker, part *spool, partition int) {
-		var held reservation
-		sorted := &windowRows{rowSource: part.loadPartition(w, partition, &held, rowBytes), worker: w, arguments: arguments, held: &held}
-		sorted.sortRows(w)
-		sorted.findBoundaries()
-		results := make([]*growingVector, len(n.Calls))
-		for index := range n.Calls {
-			results[index] = sorted.computeCall(&n.Calls[index])
+	x.runTasks(partitionCount, func(w *worker, partition int) {
+		if rows.rowCounts[partition] > 0 {
+			sortWindowRows(w, rows, partition, func(sorted *windowRows) {
+				sorted.arguments = arguments
+				n.emitResults(sorted, consume)
+			})
 		}
-		sorted.emitRows(w, func(b *batch, start int) {
+	})
+	rows.release()
+}
+
+func (n *Window) emitResults(sorted *windowRows, consume consumer) {
+	w, functions := sorted.worker, make([]func(*windowPosition) query.Value, len(n.Calls))
+	for index := range n.Calls {
+		functions[index] = sorted.newWindowFunction(&n.Calls[index])
+	}
+	var position windowPosition
+	for position.row < len(sorted.boundaries) {
+		sorted.findSegment(position.row).emitRows(w, func(b *batch, _ int) {
+			results := w.vectorLists.allocate(len(functions))
+			for index := range results {
+				results[index] = w.newValues(b.rowCount)
+			}
+			for row := range b.rowCount {
+				sorted.describeRow(&position)
+				for index, compute := range functions {
+					results[index].values[row] = w.copyValue(compute(&position))
+				}
+				position.row++
+			}
 			for index, c := range n.Calls {
-				b.columns[c.Result.id] = results[index].slice(&w.arena, start, start+b.rowCount).convertToWords(&w.arena, c.Result.class)
+				b.columns[c.Result.id] = results[index].convertToWords(&w.arena, c.Result.class)
 			}
 			consume(b)
 		})
-		held.resize(&x.memory, 0)
-	})
-}
-
-// boundary tells how a row differs from the previous one.
-type boundary uint8
-
-const (
-	startsPeers boundary = iota + 1
-	startsPartition
-)
-
-// windowRows holds whole partitions of a window, sorted.
-type windowRows struct {
-	*rowSource
-	worker     *worker
-	held       *reservation
-	arguments  []*Column
-	boundaries []boundary
-}
-
-func (r *windowRows) findBoundaries() {
-	var previous []byte
-	r.boundaries = make([]boundary, len(r.references))
-	for row, reference := range r.references {
-		key := r.getBytes(reference, sortKeyField)
-		key = key[:len(key)-positionBytes]
-		if row == 0 || !bytes.HasPrefix(previous, key[:r.getValue(nil, reference, partitionLengthField).Integer()]) {
-			r.boundaries[row] = startsPartition
-		} else if !bytes.Equal(previous, key) {
-			r.boundaries[row] = startsPeers
-		}
-		previous = key
 	}
-}
-
-// findEnd returns the first row after row with at least the boundary minimum.
-func (r *windowRows) findEnd(row int, minimum boundary) int {
-	for row++; row < len(r.boundaries) && r.boundaries[row] < minimum; {
-		row++
-	}
-	return row
-}
-
-func (r *windowRows) getArgument(row int, column *Column) query.Value {
-	return r.getValue(nil, r.references[row], partitionLengthField+1+slices.Index(r.arguments, column))
 }
 
 // windowPosition describes the current row. The ends are exclusive.
@@ -165,25 +138,14 @@ func (p *windowPosition) getFrame(c *WindowCall) (start, end int) {
 	return start, min(max(end, start), p.partitionEnd)
 }
 
-func (r *windowRows) computeCall(c *WindowCall) *growingVector {
-	results, compute, chargedBytes := newGrowingVector(classValue), r.newWindowFunction(c), 0
-	results.resize(len(r.references))
-	for p := (windowPosition{}); p.row < len(r.references); p.row++ {
-		if r.boundaries[p.row] == startsPartition {
-			p.partitionStart, p.partitionEnd, p.peerGroupCount = p.row, r.findEnd(p.row, startsPartition), 0
-		}
-		if r.boundaries[p.row] >= startsPeers {
-			p.peerStart, p.peerEnd, p.peerGroupCount = p.row, r.findEnd(p.row, startsPeers), p.peerGroupCount+1
-		}
-		if results.values[p.row] = results.copyValue(compute(&p)); results.contentBytes > chargedBytes {
-			r.held.resize(&r.worker.execution.memory, r.held.byteCount+results.contentBytes-chargedBytes)
-			chargedBytes = results.contentBytes
-		}
-		if p.row%targetRowCount == 0 {
-			r.worker.checkProgress()
-		}
+// describeRow follows each increment of p.row.
+func (r *windowRows) describeRow(p *windowPosition) {
+	if r.boundaries[p.row] == startsPartition {
+		p.partitionStart, p.partitionEnd, p.peerGroupCount = p.row, r.findEnd(p.row, startsPartition), 0
 	}
-	return results
+	if r.boundaries[p.row] >= startsPeers {
+		p.peerStart, p.peerEnd, p.peerGroupCount = p.row, r.findEnd(p.row, startsPeers), p.peerGroupCount+1
+	}
 }
 
 func newCount(count int) query.Value { return query.NewInteger(int64(count)) }
@@ -252,6 +214,7 @@ type movingAggregate struct {
 	rowCount    int
 	arguments   []query.Value
 	result      query.Value
+	content     []byte
 }
 
 // loadArguments reports whether the aggregate counts row.
@@ -296,6 +259,8 @@ func (m *movingAggregate) compute(p *windowPosition) query.Value {
 	var err error
 	if m.result = (query.Value{}); m.rowCount > 0 {
 		m.result, err = m.accumulator.GetResult(call)
+		m.content = append(m.content[:0], m.result.Bytes()...) // The next function reuses the buffer of call.
+		m.result = replaceContent(m.result, m.content)
 	} else if m.call.Function.Native == "count" {
 		m.result = newCount(0)
 	}
