@@ -50,7 +50,6 @@ var (
 	ErrNoWait = newBusyError("another transaction holds it, and the statement has NOWAIT")
 
 	errSkipped         = errors.New("the advisory lock was skipped")
-	errTooManyLocks    = query.NewError(query.ClassLimit, "the transaction needs more than the limit of %d row locks", MaxOwnerLockCount)
 	errMemoryExhausted = query.NewError(query.ClassOverloaded, "could not take the row locks: %v", memory.ErrExhausted)
 )
 
@@ -71,6 +70,10 @@ func NewStarvationError(timeout time.Duration) error {
 	return newBusyError("other transactions kept locking rows that the write changes, for the lock timeout of %v", timeout)
 }
 
+func newLockLimitError(owner *Owner) error {
+	return query.NewError(query.ClassLimit, "the transaction needs more than the limit of %d row locks", owner.getMaxLockCount())
+}
+
 func newBusyError(format string, arguments ...any) error {
 	err := query.NewError(query.ClassSQL, "could not lock a row: "+format, arguments...)
 	err.SQLiteCode = codeBusy
@@ -88,8 +91,8 @@ type Grant struct {
 // Acquire locks keys, which it sorts. The error is a *query.Error or that of ctx; owner then keeps the
 // locks that it has received.
 func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode) (Grant, error) {
-	if len(keys) > MaxOwnerLockCount && !mode.isRevocable() { // The caller has stopped collecting them.
-		return Grant{}, errTooManyLocks
+	if len(keys) > owner.getMaxLockCount() && !mode.isRevocable() { // The caller has stopped collecting them.
+		return Grant{}, newLockLimitError(owner)
 	}
 	slices.Sort(keys)
 	t.mutex.Lock()
@@ -115,8 +118,11 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 func (t *Table) TryAcquire(owner *Owner, requests []Request) (_ Grant, isGranted bool, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, request := range requests {
-		held := t.locks[request.Key]
+	for index, request := range requests {
+		if t.yieldLocked(index); t.holdsCompactLock(owner, request.Key, request.Mode) {
+			continue
+		}
+		held := t.findLockLocked(request.Key)
 		if held != nil && held.covers(owner, request.Mode) {
 			continue
 		}
@@ -139,13 +145,20 @@ func (t *Table) TryAcquire(owner *Owner, requests []Request) (_ Grant, isGranted
 func (t *Table) IsLocked(owner *Owner, key Key, mode Mode) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	held := t.locks[key]
+	if t.holdsCompactLock(owner, key, mode) {
+		return false
+	}
+	held := t.findLockLocked(key)
 	return held != nil && !held.covers(owner, mode) && !held.isGrantable(owner, mode)
 }
 
 // takeIfFreeLocked returns false if owner must wait. A revocable request continues without a lock that exceeds a limit.
 func (t *Table) takeIfFreeLocked(owner *Owner, key Key, mode Mode, grant *Grant) (isHeld bool, _ error) {
-	held := t.locks[key]
+	if t.holdsCompactLock(owner, key, mode) {
+		grant.OutdatedSequence = max(grant.OutdatedSequence, owner.compact.outdatedSequence)
+		return true, nil
+	}
+	held := t.findLockLocked(key)
 	switch {
 	case held == nil:
 		if err := t.addLockLocked(owner, key, mode); err != nil && !mode.isRevocable() {
@@ -191,8 +204,11 @@ func (t *Table) acquireKeysLocked(ctx context.Context, owner *Owner, keys []Key,
 }
 
 func (t *Table) addLockLocked(owner *Owner, key Key, mode Mode) error {
-	if len(owner.keys) >= MaxOwnerLockCount {
-		return errTooManyLocks
+	if len(owner.keys) >= owner.getMaxLockCount() {
+		return newLockLimitError(owner)
+	}
+	if isAdded, err := t.tryToAddCompactLock(owner, key, mode); isAdded || err != nil {
+		return err
 	}
 	if !t.budget.TryAcquire(lockBytes) {
 		return errMemoryExhausted

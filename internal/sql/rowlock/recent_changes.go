@@ -3,6 +3,8 @@ package rowlock
 const (
 	// A key seems changed once two others have used its slot. At 100,000 keys per second, that must be rare within a transaction.
 	changeSlotCount = 1 << 18
+	// maxDisplacedKeyCount bounds recentChanges.displaced to about 32 MiB.
+	maxDisplacedKeyCount = 1 << 20
 	// useMask turns a key into the one under which its uses in ModeShared are recorded.
 	useMask Key = 0x5bd1e995
 )
@@ -14,6 +16,20 @@ type recentChanges struct {
 	definitionSequence uint64
 	// allKeysSequence is the last version that may lack a write whose keys are not known exactly.
 	allKeysSequence uint64
+	// displaced, unless it is nil, receives the keys that lose their slots, and displacedSequence their highest sequence.
+	// A statement that locks thousands of new rows at each attempt would otherwise always find one that seems changed.
+	displaced         map[Key]uint64
+	displacedSequence uint64
+}
+
+func (c *recentChanges) startKeepingDisplacedKeys() {
+	c.stopKeepingDisplacedKeys()
+	c.displaced = map[Key]uint64{}
+}
+
+func (c *recentChanges) stopKeepingDisplacedKeys() {
+	c.recordChangeOfAllKeys(c.displacedSequence)
+	c.displaced = nil
 }
 
 // changeSlot is exact for the key that changed last. Its sequences name the last version that may lack a change.
@@ -28,7 +44,15 @@ func (c *recentChanges) recordChange(key Key, mode Mode, outdatedSequence uint64
 		key ^= useMask
 	}
 	slot := &c.slots[key%changeSlotCount]
-	if slot.key != key {
+	switch {
+	case slot.key == key:
+	case c.displaced != nil:
+		if len(c.displaced) == maxDisplacedKeyCount {
+			c.startKeepingDisplacedKeys()
+		}
+		c.displaced[slot.key], c.displacedSequence = slot.keySequence, max(c.displacedSequence, slot.keySequence)
+		slot.key, slot.keySequence = key, max(slot.otherKeySequence, c.displaced[key])
+	default:
 		slot.key, slot.keySequence, slot.otherKeySequence = key, slot.otherKeySequence, max(slot.otherKeySequence, slot.keySequence)
 	}
 	slot.keySequence = max(slot.keySequence, outdatedSequence)
@@ -56,5 +80,5 @@ func (c *recentChanges) findSequence(key Key) uint64 {
 	if slot.key == key {
 		return max(slot.keySequence, c.allKeysSequence)
 	}
-	return max(slot.otherKeySequence, c.allKeysSequence)
+	return max(slot.otherKeySequence, c.displaced[key], c.allKeysSequence)
 }

@@ -21,7 +21,7 @@ const (
 	UnlimitedTimeout = 24 * time.Hour
 	// LeaseDuration is how long a revocable lock is held before a waiter can take it.
 	LeaseDuration = time.Second
-	// MaxOwnerLockCount limits the locks of one owner.
+	// MaxOwnerLockCount is the default of Owner.MaxLockCount.
 	MaxOwnerLockCount = 1 << 20
 	// lockBytes is the memory of a lock with its entries in the table and in its owner.
 	lockBytes = 176
@@ -50,8 +50,11 @@ type Owner struct {
 	SessionID uint64
 	// IsRelocking is set while a transaction takes the locks that it had under an earlier leader.
 	IsRelocking bool
+	// MaxLockCount limits the locks of the owner, if it exceeds MaxOwnerLockCount. It is set before the first request.
+	MaxLockCount int
 	// keys lists the locks that were granted, including revoked ones.
-	keys []Key
+	keys    []Key
+	compact compactOwner
 	// upgrades lists the elements of keys that have made a shared lock exclusive.
 	upgrades []upgrade
 	waiting  *waiter
@@ -65,6 +68,8 @@ type Owner struct {
 	// priorityDelay is how long the running request has waited for a priority. It counts towards its first wait for a lock.
 	priorityDelay time.Duration
 }
+
+func (o *Owner) getMaxLockCount() int { return max(o.MaxLockCount, MaxOwnerLockCount) }
 
 type upgrade struct {
 	keyIndex   int
@@ -81,6 +86,7 @@ type Table struct {
 
 	mutex      sync.Mutex
 	locks      map[Key]*lock
+	compact    compactLocks
 	priorities []*priority
 	pause      context.Context // See PauseGrants. It may be nil.
 	// peakLockCount is the greatest size that locks has had. A map never shrinks.
@@ -161,7 +167,9 @@ func (t *Table) ReleaseUnusedGrants(owner *Owner, grantCount int, keys []Key) {
 	defer t.mutex.Unlock()
 	for index, key := range keys {
 		t.yieldLocked(index)
-		if held := t.locks[key]; held != nil && held.holder == owner && int(held.keyIndex) >= grantCount {
+		if found, holder := t.findCompactLock(key); holder == owner && !found.isShared && int(found.keyIndex) >= grantCount {
+			t.removeCompactLock(key, owner)
+		} else if held := t.locks[key]; held != nil && held.holder == owner && int(held.keyIndex) >= grantCount {
 			t.transferLocked(held)
 		}
 	}
@@ -172,7 +180,7 @@ func (t *Table) ReleaseShares(owner *Owner, keys []Key) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, key := range keys {
-		if held := t.locks[key]; held != nil {
+		if held := t.findLockLocked(key); held != nil {
 			t.releaseShareLocked(held, owner)
 		}
 	}
@@ -181,6 +189,11 @@ func (t *Table) ReleaseShares(owner *Owner, keys []Key) {
 func (t *Table) releaseLocked(owner *Owner, firstIndex int, outdatedSequence uint64) {
 	for index, key := range owner.keys[firstIndex:] {
 		t.yieldLocked(index)
+		if _, holder := t.findCompactLock(key); holder == owner {
+			t.removeCompactLock(key, owner)
+			t.changes.recordChangeOfAllKeys(outdatedSequence)
+			continue
+		}
 		held := t.locks[key]
 		if held != nil && outdatedSequence > 0 && held.holder == nil && held.sharedMode == ModeShared {
 			t.changes.recordChange(key, ModeShared, outdatedSequence)
@@ -211,6 +224,7 @@ func (t *Table) Reset() {
 	}
 	t.budget.Release(lockBytes * int64(len(t.locks)))
 	clear(t.locks)
+	t.discardCompactLocks()
 	t.tracksValues.Store(false)
 }
 
@@ -221,13 +235,17 @@ func (t *Table) AdmitChanges(owner *Owner, changes *ChangeSet, outdatedSequence 
 	defer t.mutex.Unlock()
 	isPaused := t.isPausedLocked(owner)
 	isExcluded := func(key Key, mode Mode) bool {
-		held := t.locks[key]
+		if t.holdsCompactLock(owner, key, mode) {
+			return false
+		}
+		held := t.findLockLocked(key)
 		return held == nil && isPaused || held != nil && held.excludesWrite(owner, mode)
 	}
-	if changes.filter != nil {
+	if changes.filter != nil && !changes.IsLockedByOwner {
 		if isPaused && len(changes.Keys) == 0 { // The wait for any key lasts until the end of the pause.
 			changes.Keys = append(changes.Keys, noKey)
 		}
+		t.expandFilteredLocks(owner, changes)
 		for key, held := range t.locks {
 			if held.excludesWrite(owner, ModeCommutative) && changes.matchesFilter(key) {
 				changes.Keys = append(changes.Keys, key)

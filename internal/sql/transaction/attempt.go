@@ -121,6 +121,7 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 	environment.Ordinal = 1<<62 | rand.IntN(1<<62)
 	s.LoadDefinitions(statement)
 	s.ClearChangedRows()
+	s.ChangedRows.MaxExactCount = t.getMaxLockCount()
 	s.Locker, s.IsLocked, s.RecordsValueKeys = nil, r.isLocked, true
 	if s.StartChangeLog(maxBufferedChangeBytes); r.changesSchema {
 		s.Locker = tableLocker{t}

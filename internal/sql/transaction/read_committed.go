@@ -48,11 +48,11 @@ type readCommitted struct {
 	statement     *query.Statement
 	changesSchema bool
 	// hasUnloggedChanges says that the private copy has those of the running attempt, which attemptMark precedes.
-	hasUnloggedChanges bool
-	attemptMark        database.Mark
-	skipCount          int
-	results            bufferedResults
-	pages              []uint32
+	hasUnloggedChanges           bool
+	attemptMark                  database.Mark
+	skipCount, largeAttemptCount int
+	results                      bufferedResults
+	pages                        []uint32
 	// attemptedValues holds attempt.valueLocks of the last attempt that has requested its locks. statementGrantCount
 	// precedes the first such request, and is -1 until then.
 	attemptedValues     []rowlock.Request
@@ -78,7 +78,7 @@ func (t *Transaction) startReadCommitted() error {
 	if r.epoch = t.manager.epoch.Load(); r.epoch.hasEnded() {
 		return writer.ErrStopped
 	}
-	t.log.Epoch = r.epoch.Epoch
+	t.log.Epoch, t.claims.owner.MaxLockCount = r.epoch.Epoch, 2*t.getMaxLockCount()
 	r.isLocked = func(request rowlock.Request) bool { return locks.IsLocked(t.claims.owner, request.Key, request.Mode) }
 	return t.manager.trackValues(t.claims.ctx, r.epoch)
 }
@@ -117,7 +117,7 @@ func (t *Transaction) failLocked(err error) error {
 // runReadCommittedLocked returns errNeedsSerializable if the statement has had no effect and must run at that level.
 func (t *Transaction) runReadCommittedLocked(statement *query.Statement, results query.ResultWriter) error {
 	r, analysis := &t.readCommitted, syntax.GetAnalysis(statement)
-	r.minSequence, r.skipCount, r.statementGrantCount = t.manager.database.Store.Sequence(), 0, -1
+	r.minSequence, r.skipCount, r.largeAttemptCount, r.statementGrantCount = t.manager.database.Store.Sequence(), 0, 0, -1
 	r.statement, r.changesSchema = statement, (analysis.ChangesSchema || takesStagedRows(statement)) && !t.options.ReadOnly
 	defer func() { r.results.reset(nil, nil); r.statement, r.attemptedValues = nil, nil }()
 	if err := t.checkEpochLocked(); err != nil {
