@@ -14,7 +14,7 @@ With its stages in sequence and one cluster package at a time, CI took 1,491 s o
 
 At first the cluster tests got half of the processors, and the other stages shared the rest. At f9414ef8, with a partly warm cache and other work on
 the machine, `.ci/run` took 378 s with its installation: race 351, unit 198, cluster 189, simulator 187 and lint 146. The tail is `sqltest` under the
-race detector, on one thread. Below 8 processors the stages run in sequence; the whole of that has not been timed since.
+race detector, on one thread. Below 8 processors the stages run in sequence. On two hardware threads of a busy machine, with a partly warm cache, all of them passed at 5770a1e6 in 2,701 s: cluster 1,424, race 753, unit 394, simulator 66 and lint 62.
 
 The next run, on 24 processors, failed three tests of `internal/node` under the race detector: their forwarding streams were silent for 3 s at the
 same time, and opening a node took 2 s. Two stages had each started 12 packages with up to 12 parallel tests on the same 12 processors. The unit and race

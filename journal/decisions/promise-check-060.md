@@ -15,17 +15,26 @@ repeated sequence values, versioned updates, upserts, foreign keys, `SKIP LOCKED
 The checker caught each of seven corruptions that were injected into the record. A first run reported 177 duplicates, because the workload repeated writes without keys.
 The checker is not in the repository: `quorate-faults` still needs such a workload.
 
+## Features in combination
+
+A second model-written driver ran random migrations in a PostgreSQL database on three processes: `COPY` of up to 50,000 rows into new and existing tables, long updates, deletes and upserts, changes of columns and
+constraints, index builds, batched statements and `VACUUM`, up to three in one transaction. Two clients wrote the same table meanwhile, and a consumer mirrored all tables from the change feed. Every 0.5 to 9 s a node,
+usually the leader, was killed, wiped, paused or stopped, or all were killed. Each committed step also ran on PostgreSQL 18, and the row counts and the tables were compared. At the end the driver checked
+the integrity, the replicas and the archive, restored two times into the cluster, and compared the tables and the mirror after each.
+
+Five runs of 100 to 260 s at f209d45f found no difference. One transaction that built an index and updated half of the table took 68 s, because it started again under each of eight leaders.
+
 ## Fixed
 
 - A repeated keyed transaction that inserted a serial key got 23Q01 instead of its first result.
 - `CREATE DATABASE` through an upgraded follower sent a frame that a leader of 0.5.0 could not decode.
+- The `COMMIT` of a paused holder of an advisory lock got 57014 instead of 55000.
+- Waits for a dead holder's lock lasted 21 s, because each new leader restarts the lease of 10 s. The manual now says so.
 
 ## Open
 
-1. A client holds an advisory lock on the leader and writes in a transaction, and that node pauses for over 10 s. Its `COMMIT` gets 57014, where the manual says 55000. Nothing commits.
-2. After a lock's holder was killed and leader changes followed, waits for the lock lasted up to 21 s. The manual says 10 s.
-3. `identity/earlier_tokens.go` still handles tokens without a lineage file, tokens of 0.4.0 without a progress file, and the file of incarnation starts. Their tests were deleted with the former-host records, and no replacement was found.
+- `identity/earlier_tokens.go` still handles tokens without a lineage file, tokens of 0.4.0 without a progress file, and the file of incarnation starts. Their tests were deleted with the former-host records, and no replacement was found.
 
 ## Not tested
 
-Five nodes, partitions, power loss, disk damage, TLS, archives, the eviction of keys, schema changes or `COPY` under faults, and more than about 100 MB.
+Five nodes, partitions, power loss, disk damage, TLS, the eviction of keys, and more than about 100 MB.
