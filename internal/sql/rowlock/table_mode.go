@@ -39,6 +39,9 @@ func AppendTableRequests(requests []Request, key Key, mode TableMode) []Request 
 	return requests
 }
 
+// GetRowShareRequest returns the only lock of TableRowShare on the table with key.
+func GetRowShareRequest(key Key) Request { return Request{key ^ rowLockerMask, ModeCommutative} }
+
 // ListEscalatedRequests takes the key of the request of TableRowShare or TableRowExclusive, and returns those of
 // TableExclusive, which cover every row of that table.
 func ListEscalatedRequests(key Key) []Request { return AppendTableRequests(nil, key, TableExclusive) }

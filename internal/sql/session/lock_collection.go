@@ -220,11 +220,15 @@ func (r *scriptRun) deliverLockedRows(statement *preparedStatement) error {
 	if err == nil && statement.isLast {
 		r.deliveryError = r.results.BeginRows(statement.columns)
 	}
+	for index := 0; index < len(locking.sources) && row != nil; index++ {
+		if table := locking.sources[index].table; !s.isPrivateTable(table.Name) {
+			s.ChangedRows.AddOther(rowlock.GetRowShareRequest(table.GetLockKey()))
+		}
+	}
 	for ; row != nil && r.deliveryError == nil; row, err = keyQuery.Step() {
 		values := row[len(statement.columns):]
 		for index := range locking.sources {
 			source := &locking.sources[index]
-			s.addWrittenTable(source.table)
 			source.visitRowLocks(values, locking.clause.strength, s.ChangedRows.AddOther)
 			values = values[source.columnCount:]
 		}

@@ -5,14 +5,6 @@ import (
 	"quorate/internal/sql/rowlock"
 )
 
-// LockTable implements engine.Connection.
-func (c *postgresConnection) LockTable(name string, mode rowlock.Mode, failsIfLocked bool) error {
-	modes := map[rowlock.Mode]rowlock.TableMode{
-		rowlock.ModeCommutative: rowlock.TableRowExclusive, rowlock.ModeShared: rowlock.TableShare, rowlock.ModeExclusive: rowlock.TableAccessExclusive,
-	}
-	return c.AcquireTableLock(name, modes[mode], failsIfLocked)
-}
-
 // AcquireTableLock implements engine.Connection.
 func (c *postgresConnection) AcquireTableLock(name string, mode rowlock.TableMode, failsIfLocked bool) error {
 	s := c.session

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -63,4 +64,18 @@ func TestWritesWithDeferredViolationsCommitTheirRows(t *testing.T) {
 		}
 		d.MustRun("TRUNCATE source, parent, child")
 	}
+}
+
+func TestKnownBugLargeTransactionCannotResumeUnderAnotherLeader(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	d := node.CreateDatabase("shop", "CREATE TABLE document (content text)")
+	transaction := node.beginReadCommitted()
+	defer transaction.Rollback()
+	transaction.runPostgres(d, "INSERT INTO document SELECT repeat('x', 1 << 20) FROM generate_series(1, 18)")
+	var violation error
+	if transaction.ExportLog() == "" {
+		violation = errors.New("the transaction has no log with which it could resume")
+	}
+	require.KnownBug(t, "read-committed-6", violation)
 }

@@ -95,9 +95,7 @@ func (t *Transaction) attemptStatementLocked(statement *query.Statement, results
 	t.claims.rowids.TakeLog()
 	switch {
 	case errors.Is(err, errMustWait):
-		if err = t.upgradeIncrementsLocked(); err == nil {
-			err = cmp.Or(t.takeLocksLocked(run.observed.Locks, run.policy), errRepeat)
-		}
+		err = t.waitForTablesLocked(run.observed.Locks, run.policy)
 	case errors.Is(err, errResultOutdated):
 		if err = t.upgradeIncrementsLocked(); err == nil || errors.Is(err, errRepeat) {
 			if err = t.confirmLocked(); err == nil {
@@ -183,6 +181,11 @@ func (t *Transaction) handleFailureLocked(run *attempt, err error, discardChange
 	wasInterrupted, hasEnded := s.WasInterrupted(), s.IsBroken() && (failure == nil || failure.Class != query.ClassCanceled) || !s.InTransaction() && !s.WasInterrupted()
 	if errors.Is(err, errMustWait) {
 		run.observed.Locks = slices.Clone(s.GetTableLocks())
+	}
+	for _, request := range s.ChangedRows.Others { // As in PostgreSQL, a write waits for its tables before it can fail.
+		if request.Mode == rowlock.ModeCommutative && !slices.Contains(run.conflictingRows, request) {
+			run.conflictingRows = append(run.conflictingRows, request)
+		}
 	}
 	discardChanges()
 	switch {

@@ -57,6 +57,8 @@ type readCommitted struct {
 	// precedes the first such request, and is -1 until then.
 	attemptedValues     []rowlock.Request
 	statementGrantCount int
+	// tableGrantCount precedes the locks of a schema change.
+	tableGrantCount int
 	// sequenceValues holds what the last successful attempt, or else the first, has drawn. A repetition reuses it, and so leaves no gap.
 	sequenceValues rowid.Log
 }
@@ -134,6 +136,11 @@ func (t *Transaction) runReadCommittedLocked(statement *query.Statement, results
 		return errNeedsSerializable
 	case !analysis.MayWrite || t.isUndoExpensive():
 		if err := t.confirmLocked(); err != nil {
+			return err
+		}
+	}
+	if r.changesSchema {
+		if err := t.prepareTableLocksLocked(); err != nil {
 			return err
 		}
 	}

@@ -59,6 +59,22 @@ func (l tableLocker) LockRows(request session.LockRequest) error {
 	return err
 }
 
+// prepareTableLocksLocked precedes a statement that uses a tableLocker.
+func (t *Transaction) prepareTableLocksLocked() error {
+	if err := t.upgradeIncrementsLocked(); err != nil && !errors.Is(err, errRepeat) {
+		return err
+	}
+	t.readCommitted.tableGrantCount = t.manager.database.RowLocks.CountGrants(t.claims.owner)
+	return nil
+}
+
+// waitForTablesLocked follows errMustWait, and returns errRepeat once it has all of requests. It first releases the tables
+// that the statement has locked so far. They then belong to one request, which yields them instead of causing a deadlock.
+func (t *Transaction) waitForTablesLocked(requests []rowlock.Request, policy session.WaitPolicy) error {
+	t.manager.database.RowLocks.ReleaseLaterGrants(t.claims.owner, t.readCommitted.tableGrantCount)
+	return cmp.Or(t.takeLocksLocked(requests, policy), errRepeat)
+}
+
 // takeLocksLocked returns errRepeat if the locked keys may have changed since the transaction's version.
 func (t *Transaction) takeLocksLocked(requests []rowlock.Request, policy session.WaitPolicy) error {
 	if len(requests) == 0 || mutation.IsEnabled(mutation.SkipRowLocks) {
