@@ -15,10 +15,12 @@ const (
 	idleTimeShare, minWriterShare = 0.75, 0.05
 	// maxPauseCredit is the part of a late start that the next pauses make up for. Timers are coarser than steps.
 	maxPauseCredit = time.Millisecond
+	// maxBusyStepCount replaces maxPipelinedStepCount on a busy writer, where steps are short.
+	maxBusyStepCount = 8
 )
 
 // idleShare spaces the steps of a job by the writer's idle time. Unlike a paced step, such a step does not wait for its
-// commit, but at most maxPipelinedStepCount are uncommitted, so the job slows down when replication does.
+// commit, but only a few are uncommitted, so the job slows down when replication does.
 type idleShare struct {
 	pending       []*sharedStep
 	nextStartTime time.Time
@@ -77,8 +79,11 @@ func (j *job) waitForSharedSteps(remainingCount int) error {
 // runSharedStep returns the result of run as soon as that has executed. A step commits only if all earlier ones do.
 // pageCount, if it is known, is the number of pages that it writes, which also occupy the pipeline after the writer.
 func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
-	s := &j.share
-	if err := j.waitForSharedSteps(maxPipelinedStepCount - 1); err != nil {
+	s, maxStepCount := &j.share, maxPipelinedStepCount
+	if j.pacer.isBusy() && pageCount == 0 {
+		maxStepCount = maxBusyStepCount
+	}
+	if err := j.waitForSharedSteps(maxStepCount - 1); err != nil {
 		return err
 	}
 	if !j.pacer.isBusy() || j.pacer.isUrgent || j.lock != nil {

@@ -64,7 +64,7 @@ func (s *tableScan) releaseMemory() { s.job.manager.database.SessionMemory.Relea
 
 // scanRound returns the runs of the next rows, once they fill the memory, the table ends or roundTime has passed.
 func (s *tableScan) scanRound(roundTime time.Duration) ([]sorter.Run, error) {
-	const bytesPerWorker, guaranteedShare = 16 << 20, 4
+	const bytesPerWorker, guaranteedShare = 16 << 20, 8
 	s.workerCount, s.runs = max(min(scheduler.GetProcessorCount(), s.sortBytes/bytesPerWorker), 1), nil
 	s.runBytes.Store(0)
 	deadline := time.Now().Add(roundTime)
@@ -77,7 +77,9 @@ func (s *tableScan) scanRound(roundTime time.Duration) ([]sorter.Run, error) {
 					return hasFailed.Load() || time.Now().After(deadline) || s.runBytes.Load() >= int64(s.sortBytes/2) || s.hasTakenAllRanges()
 				}
 				if index >= max(scheduler.GetProcessorCount()/guaranteedShare, 1) {
-					mustStop = s.yieldToClients(mustStop)
+					if mustStop = s.yieldToClients(mustStop); mustStop() {
+						return nil
+					}
 				}
 				return s.runWorker(mustStop)
 			})
@@ -101,6 +103,9 @@ func (s *tableScan) yieldToClients(mustStop func() bool) func() bool {
 	writer := s.job.manager.writer
 	index, checkTime := writer.GetCommittedIndex(), time.Now()
 	return func() bool {
+		if time.Since(checkTime) < minIdleCommitInterval { // So short a time would show no commits.
+			time.Sleep(minIdleCommitInterval)
+		}
 		for ; !mustStop() && s.job.ctx.Err() == nil; time.Sleep(pollInterval) {
 			commitCount, elapsed := writer.GetCommittedIndex()-index, time.Since(checkTime)
 			index, checkTime = index+commitCount, checkTime.Add(elapsed)

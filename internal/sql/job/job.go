@@ -126,10 +126,15 @@ func (j *job) runPacedStep(run func(*writer.Head) error) error {
 // runFinalStep gives command its effect through apply, unless it must not run, and returns its result.
 // If apply fails, it must have changed nothing that a client can observe.
 func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (writer.Outcome, error)) (writer.Result, error) {
+	result, report, err := j.epoch.runFinalStep(writer.NewAnswer(command), apply)
+	j.pacer.report.CommandCount = report.CommandCount
+	return result, err
+}
+
+func (e *epoch) runFinalStep(answer *writer.Answer, apply func(*writer.Head) (writer.Outcome, error)) (writer.Result, writer.StepReport, error) {
 	var records []byte
 	var hasFailed bool
-	answer := writer.NewAnswer(command)
-	report, runError, commitError := j.epoch.RunStep(func(head *writer.Head) (err error) {
+	report, runError, commitError := e.RunStep(func(head *writer.Head) (err error) {
 		var isAnswered bool
 		if records, isAnswered, err = answer.Find(head); isAnswered || err != nil {
 			return err
@@ -142,12 +147,11 @@ func (j *job) runFinalStep(command *writer.Command, apply func(*writer.Head) (wr
 	})
 	switch {
 	case commitError == nil:
-		j.pacer.report.CommandCount = report.CommandCount
-		return j.epoch.NewResult(answer, report, records), runError
+		return e.NewResult(answer, report, records), report, runError
 	case hasFailed:
-		return writer.Result{}, getEpochEnd(commitError)
+		return writer.Result{}, report, getEpochEnd(commitError)
 	}
-	return writer.Result{}, commitError
+	return writer.Result{}, report, commitError
 }
 
 // runFinalStepWithRowLocks is runFinalStep, but repeats apply after each wait for row locks.

@@ -73,16 +73,22 @@ func (p *pacer) getStepTime() time.Duration {
 func (p *pacer) getStepPageCount() int { return int(p.getStepTime() / pageTime) }
 
 // scaleRowCount returns the size of the next step, given that of the last one.
-func (p *pacer) scaleRowCount(rowCount int) int {
-	ratio := float64(p.getStepTime()) / float64(max(p.executionTime, 1))
+func (p *pacer) scaleRowCount(rowCount int) int { return p.scaleToTime(rowCount, p.getStepTime()) }
+
+func (p *pacer) scaleToTime(rowCount int, stepTime time.Duration) int {
+	ratio := float64(stepTime) / float64(max(p.executionTime, 1))
 	return int(float64(rowCount)*min(max(ratio, 0.25), maxGrowthFactor) + 0.5)
 }
 
-// scaleBatchSize is scaleRowCount, but keeps minBatchRowCount rows in a step that takes less than maxStepTime.
+// scaleBatchSize is scaleRowCount for shared steps. They do not wait for their commits, so on a busy writer they can be half
+// as long. It keeps minBatchRowCount rows in a step that takes less than maxStepTime.
 func (p *pacer) scaleBatchSize(rowCount int) int {
-	minRowCount := rowCount
+	minRowCount, stepTime := rowCount, p.getStepTime()
+	if p.isBusy() {
+		stepTime /= 2
+	}
 	if p.executionTime < maxStepTime {
 		minRowCount *= 2
 	}
-	return max(p.scaleRowCount(rowCount), min(minRowCount, minBatchRowCount))
+	return max(p.scaleToTime(rowCount, stepTime), min(minRowCount, minBatchRowCount))
 }

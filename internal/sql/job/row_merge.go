@@ -130,7 +130,7 @@ func (m *rowMerge) runRounds() (writer.Result, error) {
 	// The first round moves all pages of the command, so it is never the last.
 	for maxKeyCount, stallCount, previousCount := -1, 0, math.MaxInt; ; maxKeyCount = finalMergeRowCount * (1 + stallCount) {
 		var round mergeRound
-		result, err := m.runFinalStep(m.command, func(head *writer.Head) (writer.Outcome, error) {
+		result, err := m.runRoundStep(func(head *writer.Head) (writer.Outcome, error) {
 			if err := m.startRound(head, &round); err != nil {
 				return writer.Outcome{}, err
 			}
@@ -170,6 +170,29 @@ func (m *rowMerge) runRounds() (writer.Result, error) {
 			}
 		}
 	}
+}
+
+// runRoundStep is runFinalStep, but returns errMergeBehind without waiting for the commit. Other writes would continue
+// during that wait, so with slow commits no round would be short enough to be the last.
+func (m *rowMerge) runRoundStep(apply func(*writer.Head) (writer.Outcome, error)) (writer.Result, error) {
+	type stepResult struct {
+		result writer.Result
+		err    error
+	}
+	results := make(chan stepResult, 2)
+	answer := writer.NewAnswer(m.command)
+	go func() {
+		result, _, err := m.epoch.runFinalStep(answer, func(head *writer.Head) (writer.Outcome, error) {
+			outcome, err := apply(head)
+			if errors.Is(err, errMergeBehind) {
+				results <- stepResult{err: err}
+			}
+			return outcome, err
+		})
+		results <- stepResult{result, err}
+	}()
+	first := <-results
+	return first.result, first.err
 }
 
 // isFollowed reports whether a concurrent change of table can matter.

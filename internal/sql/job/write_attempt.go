@@ -131,7 +131,7 @@ func (a *writeAttempt) run() (result writer.Result, err error) {
 	startTime, commandCount := time.Now(), a.pacer.report.CommandCount
 	outcome, err := a.executeCommand()
 	a.report.executionTime = time.Since(startTime)
-	defer func() { a.report.hasConcurrentWrites = a.pacer.report.CommandCount != commandCount }()
+	defer func() { a.report.hasConcurrentWrites = a.isMergingRows || a.pacer.report.CommandCount != commandCount }()
 	if reason := a.checkAttempt(); reason != nil {
 		return result, reason
 	}
