@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"quorate/internal/harness/require"
+	"quorate/internal/platform/memory"
 	"quorate/internal/query"
+	"quorate/internal/sql/database"
 	"quorate/internal/sql/rowlock"
 	"quorate/internal/sql/writer"
 )
@@ -151,22 +153,47 @@ func TestTransactionExceedsTheSizeOfARequest(t *testing.T) {
 	requireEqual(t, node.querySQL("SELECT count(*) FROM document"), fmt.Sprint(rowCount))
 }
 
-func TestTransactionWithManyRowsLocksTheirTable(t *testing.T) {
-	t.Parallel()
-	const rowCount = 1<<19 + 1
-	run, transaction := newShop(t, "CREATE TABLE parent (id integer PRIMARY KEY)", "INSERT INTO parent VALUES (1), (2)", "CREATE TABLE child (parent integer REFERENCES parent)")
-	run.mustRun(transaction, fmt.Sprintf("INSERT INTO child SELECT 1 FROM generate_series(1, %d)", rowCount))
+// newSmallShop is newShop with so little memory that a transaction can have only the minimum of row locks.
+func newSmallShop(t *testing.T, schema ...string) (run *interleaving, transaction *testTransaction) {
+	run = &interleaving{node: openTestNode(t, Options{
+		Database: database.Options{SessionMemory: memory.NewBudget(192 << 20)},
+		Writer:   writer.Options{BlockingTimeout: query.NoTimeout, LongWriteThreshold: query.NoTimeout, IdempotencyRetention: time.Second},
+	})}
+	run.database = run.node.CreateDatabase("shop", schema...)
+	return run, new(run.node.beginReadCommitted())
+}
+
+// listWaits reports which of statements wait for transaction, and then rolls that back. Each must change one row.
+func (i *interleaving) listWaits(transaction *testTransaction, statements ...string) string {
 	var waits []bool
 	var results []func() string
-	for _, sql := range []string{"DELETE FROM parent WHERE id = 1", "INSERT INTO child VALUES (2)", "INSERT INTO parent VALUES (3)"} {
-		isWaiting, getResult := run.node.startCall(func() string { return run.runStatement(nil, sql) })
+	for _, sql := range statements {
+		isWaiting, getResult := i.node.startCall(func() string { return i.runStatement(nil, sql) })
 		waits, results = append(waits, isWaiting), append(results, getResult)
 	}
 	transaction.Rollback()
 	for _, getResult := range results {
-		requireEqual(t, getResult(), formatOutcome("", 1, nil))
+		requireEqual(i.node.t, getResult(), formatOutcome("", 1, nil))
 	}
-	requireEqual(t, slices.Equal(waits, []bool{true, true, false}), true)
+	return fmt.Sprint(waits)
+}
+
+func TestTransactionWithMoreLocksThanMemoryLocksTheirTable(t *testing.T) {
+	t.Parallel()
+	const rowCount = 1<<19 + 1
+	run, transaction := newSmallShop(t, "CREATE TABLE parent (id integer PRIMARY KEY)", "INSERT INTO parent VALUES (1), (2)", "CREATE TABLE child (parent integer REFERENCES parent)")
+	run.mustRun(transaction, fmt.Sprintf("INSERT INTO child SELECT 1 FROM generate_series(1, %d)", rowCount))
+	requireEqual(t, run.listWaits(transaction, "DELETE FROM parent WHERE id = 1", "INSERT INTO child VALUES (2)", "INSERT INTO parent VALUES (3)"), "[true true false]")
+}
+
+// Each changed key needs five locks, so that they exceed the minimum of Transaction.getMaxLockCount.
+func TestLargeStatementInATransactionLocksOnlyItsRows(t *testing.T) {
+	t.Parallel()
+	require.LongRun(t)
+	run, transaction := newShop(t, "CREATE TABLE item (id integer PRIMARY KEY, n integer)", "INSERT INTO item SELECT generate_series(0, 110000), 0")
+	run.mustRun(transaction, "UPDATE item SET id = -id WHERE id > 0")
+	requireEqual(t, run.listWaits(transaction, "INSERT INTO item VALUES (200000, 0)", "UPDATE item SET n = 1 WHERE id = 0", "UPDATE item SET n = 1 WHERE id = 1",
+		"DELETE FROM item WHERE id = 109999", "INSERT INTO item VALUES (-109998, 0)"), "[false false true true true]")
 }
 
 func TestViolationWaitsForTheRemovalOfItsCause(t *testing.T) {
@@ -299,7 +326,7 @@ func TestRequestInAPostgresDatabaseWaitsWithoutALimit(t *testing.T) {
 
 func TestDeletionOfManyParentsLeavesNoOrphan(t *testing.T) {
 	t.Parallel()
-	run, transaction := newShop(t, "CREATE TABLE parent (id integer PRIMARY KEY)", "INSERT INTO parent SELECT generate_series(1, 140000)", "CREATE TABLE child (parent integer PRIMARY KEY REFERENCES parent)")
+	run, transaction := newSmallShop(t, "CREATE TABLE parent (id integer PRIMARY KEY)", "INSERT INTO parent SELECT generate_series(1, 140000)", "CREATE TABLE child (parent integer PRIMARY KEY REFERENCES parent)")
 	run.mustRun(transaction, "DELETE FROM parent")
 	_, getResult := run.node.startCall(func() string { return run.runStatement(nil, "INSERT INTO child VALUES (7)") })
 	commitResult := run.runStatement(transaction, "COMMIT")

@@ -9,11 +9,33 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// maxLockCount is the number of locks from which a transaction locks the tables that it writes, instead of their rows.
-const maxLockCount = rowlock.MaxOwnerLockCount / 2
+const (
+	// The locks of a transaction, at about lockBytes each in the lock table, the session and the log, may take this part of
+	// the memory for requests.
+	lockBytes, lockMemoryDivisor = 96, 4
+	// A statement with more than largeLockCount locks makes maxLargeAttemptCount attempts before it locks its tables. Each can
+	// meet new rows that others have already changed.
+	largeLockCount, maxLargeAttemptCount = 1 << 14, 3
+)
 
 // getMaxLockCount returns the number of locks from which a transaction locks the tables that it writes, instead of their rows.
-func (t *Transaction) getMaxLockCount() int { return maxLockCount }
+func (t *Transaction) getMaxLockCount() int {
+	const minCount, maxCount = rowlock.MaxOwnerLockCount / 2, 1 << 26
+	return int(min(max(t.manager.database.SessionMemory.LimitBytes()/lockMemoryDivisor/lockBytes, minCount), maxCount))
+}
+
+// needsTableLocks follows each attempt of a write that has changed rows.
+func (t *Transaction) needsTableLocks() bool {
+	r, s := &t.readCommitted, t.connection.Session
+	lockCount := len(s.ChangedRows.Keys) + len(s.ChangedRows.Others)
+	if lockCount > largeLockCount && s.StatementTraits()&session.TraitWrites != 0 {
+		r.largeAttemptCount++
+	}
+	if r.largeAttemptCount == maxLargeAttemptCount+1 && r.statementGrantCount >= 0 { // Their waiters hold the table's lock.
+		t.manager.database.RowLocks.ReleaseLaterGrants(t.claims.owner, r.statementGrantCount)
+	}
+	return !s.HasAllLocks() || r.lockCount+lockCount > t.getMaxLockCount() || r.largeAttemptCount > maxLargeAttemptCount
+}
 
 // describeAttemptLocked follows a successful run, and sets the locks that it needs and the way to repeat it.
 // changesViolations says that it has added or resolved a violation of a deferred foreign key.
@@ -34,7 +56,7 @@ func (t *Transaction) describeAttemptLocked(run *attempt, changesViolations bool
 	switch {
 	case s.StatementTraits()&session.TraitChangesSchema != 0: // The locks of its rows would include those of the catalog.
 		observed.Locks = slices.Clone(s.GetTableLocks())
-	case !s.HasAllLocks() || r.lockCount+len(rows.Keys)+len(rows.Others) > t.getMaxLockCount():
+	case t.needsTableLocks():
 		isRepeated = !t.escalateLocks(observed) || isRepeated
 	case !rows.IsEmpty():
 		t.selectRowLocks(run, isRepeated || s.WritesPrivateTable())
@@ -74,7 +96,7 @@ func (t *Transaction) escalateLocks(observed *writer.Observation) (coversForeign
 	}
 	childLocks, err := s.ListChildTableLocks()
 	observed.Locks = append(observed.Locks, childLocks...)
-	if err != nil || !s.HasAllSharedLocks() || len(parents) > 0 && t.readCommitted.lockCount+len(parents) > maxLockCount+maxLockCount/2 {
+	if err != nil || !s.HasAllSharedLocks() || len(parents) > 0 && t.readCommitted.lockCount+len(parents) > t.getMaxLockCount()*3/2 {
 		return false
 	}
 	for key := range parents {
