@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,11 +14,16 @@ import (
 
 // Partitioning is the PARTITION BY clause of a table.
 type Partitioning struct {
-	// Strategy is pg_partitioned_table.partstrat: l for LIST, or r for RANGE.
+	// Strategy is pg_partitioned_table.partstrat: l for LIST, r for RANGE, or h for HASH.
 	Strategy string `json:"strategy"`
 	Columns  []int  `json:"columns"`
 	// IndexStorage is that of a hidden index on the key, or 0 if an index of the table starts with the key.
 	IndexStorage OID `json:"index_storage,omitempty"`
+}
+
+// GetStrategyName returns LIST, RANGE or HASH.
+func (p *Partitioning) GetStrategyName() string {
+	return map[string]string{"l": "LIST", "r": "RANGE", "h": "HASH"}[p.Strategy]
 }
 
 // PartitionBound is the FOR VALUES clause of a partition. It has no values for DEFAULT.
@@ -26,16 +32,21 @@ type PartitionBound struct {
 	Values []string `json:"values,omitempty"`
 	From   []string `json:"from,omitempty"`
 	To     []string `json:"to,omitempty"`
+	// Modulus is 0 unless the strategy is HASH.
+	Modulus   int32 `json:"modulus,omitempty"`
+	Remainder int32 `json:"remainder,omitempty"`
 }
 
 // IsDefault reports whether the partition has the rows of no other.
-func (b *PartitionBound) IsDefault() bool { return b.Values == nil && b.From == nil }
+func (b *PartitionBound) IsDefault() bool { return b.Values == nil && b.From == nil && b.Modulus == 0 }
 
 // String returns the clause.
 func (b *PartitionBound) String() string {
 	switch {
 	case b.IsDefault():
 		return "DEFAULT"
+	case b.Modulus != 0:
+		return fmt.Sprintf("FOR VALUES WITH (modulus %d, remainder %d)", b.Modulus, b.Remainder)
 	case b.Values != nil:
 		return "FOR VALUES IN (" + strings.Join(b.Values, ", ") + ")"
 	}

@@ -118,6 +118,9 @@ func editCatalog(c *change, node *ast.Node) string {
 	if tag := editPublications(c, node); tag != "" {
 		return tag
 	}
+	if tag := skipExtendedStatistics(c, node); tag != "" {
+		return tag
+	}
 	switch statement := node.GetNode().(type) {
 	case *ast.Node_CreateSchemaStmt:
 		return createSchema(c, statement.CreateSchemaStmt)

@@ -136,3 +136,23 @@ func checkClusterIndex(c *change, table *catalog.Relation, name string) {
 		fail(sqlstate.UndefinedObject, `index "%s" for table "%s" does not exist`, name, table.Name)
 	}
 }
+
+// skipExtendedStatistics returns the tag of a statement for an object of CREATE STATISTICS, or "". These concern only
+// PostgreSQL's planner, and are not recorded.
+func skipExtendedStatistics(c *change, node *ast.Node) string {
+	const objectType = ast.ObjectType_OBJECT_STATISTIC_EXT
+	switch {
+	case node.GetCreateStatsStmt() != nil:
+		for _, table := range node.GetCreateStatsStmt().Relations {
+			refuseIf(table.GetRangeVar() == nil, "statistics on a join")
+			c.findRelation(table.GetRangeVar(), false)
+		}
+		c.addNotice("01000", "extended statistics are neither recorded nor used").Severity = "WARNING"
+		return "CREATE STATISTICS"
+	case node.GetDropStmt().GetRemoveType() == objectType:
+		return "DROP STATISTICS"
+	case node.GetAlterStatsStmt() != nil || node.GetAlterOwnerStmt().GetObjectType() == objectType:
+		return "ALTER STATISTICS"
+	}
+	return ""
+}

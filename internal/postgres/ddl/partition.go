@@ -6,6 +6,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/sql/sqlstate"
 )
@@ -13,8 +14,7 @@ import (
 // This file has the statements for partitions. refreshPartitions derives the rest of their definitions.
 
 func setPartitioning(c *change, oid catalog.OID, specification *ast.PartitionSpec) {
-	refuseIf(specification.Strategy == ast.PartitionStrategy_PARTITION_STRATEGY_HASH, "PARTITION BY HASH")
-	partitioning := &catalog.Partitioning{Strategy: map[bool]string{false: "r", true: "l"}[specification.Strategy == ast.PartitionStrategy_PARTITION_STRATEGY_LIST]}
+	partitioning := &catalog.Partitioning{Strategy: strings.ToLower(strings.TrimPrefix(specification.Strategy.String(), "PARTITION_STRATEGY_")[:1])}
 	if len(specification.PartParams) > 1 && partitioning.Strategy == "l" {
 		fail(sqlstate.InvalidObjectDefinition, `cannot use "list" partition strategy with more than one column`)
 	}
@@ -32,6 +32,7 @@ func setPartitioning(c *change, oid catalog.OID, specification *ast.PartitionSpe
 		default:
 			checkOrdering(c.Scope.GetType(column.Type), "btree")
 			refuseIf(c.Scope.GetType(column.Type).Base != nil || c.Scope.GetType(column.Type).Extension != "", "a partition key of a domain or of an extension's type")
+			refuseIf(partitioning.Strategy == "h" && !builtin.CanHashPartition(c.Scope.GetType(column.Type)), "PARTITION BY HASH for this type")
 			partitioning.Columns, table.Partitioning = []int{column.Number}, partitioning
 		}
 	})

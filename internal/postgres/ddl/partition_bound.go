@@ -7,6 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/deparse"
 	"quorate/internal/postgres/ir"
@@ -50,8 +51,13 @@ func formatBoundValue(c *change, column *catalog.Column, node *ast.Node, isRange
 
 func defineBound(c *change, table, parent *catalog.Relation, specification *ast.PartitionBoundSpec) *catalog.PartitionBound {
 	bound, column := &catalog.PartitionBound{}, getKeyColumn(parent)
-	if !specification.IsDefault && specification.Strategy != parent.Partitioning.Strategy {
-		fail(sqlstate.InvalidTableDefinition, "invalid bound specification for a %s partition", map[string]string{"l": "list", "r": "range"}[parent.Partitioning.Strategy])
+	if (!specification.IsDefault || parent.Partitioning.Strategy == "h") && specification.Strategy != parent.Partitioning.Strategy {
+		fail(sqlstate.InvalidTableDefinition, "invalid bound specification for a %s partition", strings.ToLower(parent.Partitioning.GetStrategyName()))
+	}
+	if specification.Strategy == "h" {
+		if bound.Modulus, bound.Remainder = specification.Modulus, specification.Remainder; bound.Remainder < 0 || bound.Remainder >= bound.Modulus {
+			fail(sqlstate.InvalidTableDefinition, "remainder for hash partition must be less than modulus")
+		}
 	}
 	for _, node := range specification.Listdatums {
 		if value := formatBoundValue(c, column, node, false); !slices.Contains(bound.Values, value) {
@@ -72,7 +78,10 @@ func defineBound(c *change, table, parent *catalog.Relation, specification *ast.
 		switch known := other.Bound; {
 		case known.IsDefault() && bound.IsDefault():
 			fail(sqlstate.InvalidObjectDefinition, `partition "%s" conflicts with existing default partition "%s"`, table.Name, other.Name)
-		case known.From != nil && bound.From != nil && c.isLess(column, bound.From[0], known.To[0]) && c.isLess(column, known.From[0], bound.To[0]),
+		case bound.Modulus != 0 && max(known.Modulus, bound.Modulus)%min(known.Modulus, bound.Modulus) != 0:
+			fail(sqlstate.InvalidObjectDefinition, "every hash partition modulus must be a factor of the next larger modulus")
+		case bound.Modulus != 0 && (known.Remainder-bound.Remainder)%min(known.Modulus, bound.Modulus) == 0,
+			known.From != nil && bound.From != nil && c.isLess(column, bound.From[0], known.To[0]) && c.isLess(column, known.From[0], bound.To[0]),
 			known.Values != nil && bound.Values != nil && c.shareValue(column, known.Values, bound.Values):
 			fail(sqlstate.InvalidObjectDefinition, `partition "%s" would overlap partition "%s"`, table.Name, other.Name)
 		}
@@ -107,6 +116,9 @@ func (c *change) shareValue(column *catalog.Column, left, right []string) bool {
 // NULL instead of false. Adjacent ranges are merged, so its cost seldom depends on the number of partitions.
 func formatBounds(parent *catalog.Relation, bounds []*catalog.PartitionBound) string {
 	name := types.QuoteIdentifier(getKeyColumn(parent).Name)
+	if parent.Partitioning.Strategy == "h" && bounds != nil {
+		return formatHashBounds(name, bounds)
+	}
 	var terms, values []string
 	ends, isEnd := map[string]string{}, map[string]bool{}
 	for _, bound := range bounds {
@@ -138,6 +150,19 @@ func formatBounds(parent *catalog.Relation, bounds []*catalog.PartitionBound) st
 	}
 	if terms == nil {
 		return "false"
+	}
+	return "(" + strings.Join(terms, " OR ") + ")"
+}
+
+func formatHashBounds(name string, bounds []*catalog.PartitionBound) string {
+	var terms []string
+	modulus, remainderCount := slices.MaxFunc(bounds, func(left, right *catalog.PartitionBound) int { return int(left.Modulus - right.Modulus) }).Modulus, int32(0)
+	for _, bound := range bounds {
+		terms = append(terms, fmt.Sprintf("pg_catalog.satisfies_hash_partition(%d, %d, %d, %s)", builtin.AnyHashTableOID, bound.Modulus, bound.Remainder, name))
+		remainderCount += modulus / bound.Modulus
+	}
+	if remainderCount == modulus && len(bounds) > 1 {
+		return "true"
 	}
 	return "(" + strings.Join(terms, " OR ") + ")"
 }

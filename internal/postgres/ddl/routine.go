@@ -146,13 +146,14 @@ func createRoutine(c *change, statement *ast.CreateFunctionStmt) string {
 
 // defineRoutine returns a routine without an OID unless it replaces one.
 func defineRoutine(c *change, statement *ast.CreateFunctionStmt, schema catalog.OID) *catalog.Routine {
-	refuseIf(statement.SqlBody != nil, "a function body that is not a string")
 	name := newRangeVar(listStrings(statement.Funcname))
 	routine := &catalog.Routine{Header: catalog.Header{Name: name.Relname, Schema: schema}, Volatility: "v", Parallelism: "u"}
 	for _, option := range statement.Options {
 		applyRoutineOption(c, routine, option.GetDefElem())
 	}
-	if routine.Language == "" {
+	if statement.SqlBody != nil {
+		defineStandardBody(c, routine)
+	} else if routine.Language == "" {
 		fail(invalidFunctionDefinition, "no language specified")
 	}
 	defineParameters(c, routine, statement.Parameters)

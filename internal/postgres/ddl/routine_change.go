@@ -1,11 +1,14 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"quorate/internal/postgres/catalog"
+	"quorate/internal/postgres/scan"
 	"quorate/internal/postgres/types"
 	"quorate/internal/sql/sqlstate"
 )
@@ -75,4 +78,36 @@ func placeRoutine(c *change, routine *catalog.Routine, schema catalog.OID, name 
 	}
 	c.putObject(routine)
 	reprintDefinitions(c, c.before.ListDependents(routine.OID))
+}
+
+// defineStandardBody stores RETURN or BEGIN ATOMIC as a string. PostgreSQL resolves their names at once, so the routine
+// keeps the current search path.
+func defineStandardBody(c *change, routine *catalog.Routine) {
+	if routine.Body != "" || cmp.Or(routine.Language, catalog.LanguageSQL) != catalog.LanguageSQL {
+		fail(invalidFunctionDefinition, "inline SQL function body only valid for language SQL, and without AS")
+	}
+	refuseIf(routine.SearchPath != nil, "SET search_path together with a body that is not a string")
+	routine.Language, routine.SearchPath = catalog.LanguageSQL, []string{"pg_catalog"}
+	for _, schema := range c.Scope.SearchPath {
+		routine.SearchPath = append(routine.SearchPath, c.Scope.FindSchemaByOID(schema).Name)
+	}
+	scanner, depth, start, isAtomic := scan.NewScanner(c.SQL), 0, 0, false
+	for previous, token := (scan.Token{}), scanner.Next(); token.Kind != scan.End; previous, token = token, scanner.Next() {
+		switch {
+		case token.IsPunctuation('('):
+			depth++
+		case token.IsPunctuation(')'):
+			depth--
+		case start == 0 && depth == 0 && !previous.IsWord("function") && !previous.IsPunctuation('.') && (token.IsWord("return") || token.IsWord("atomic") && previous.IsWord("begin")):
+			start, isAtomic = token.Offset+len(token.Text), token.IsWord("atomic")
+		case isAtomic && token.IsWord("end"):
+			routine.Body = c.SQL[start:token.Offset]
+		case isAtomic:
+			refuseIf(token.IsWord("return"), "RETURN inside BEGIN ATOMIC")
+		}
+	}
+	if !isAtomic {
+		routine.Body = "SELECT " + strings.TrimSpace(c.SQL[start:])
+	}
+	routine.Body = strings.Clone(routine.Body)
 }

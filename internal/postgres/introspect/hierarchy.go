@@ -86,7 +86,7 @@ func init() {
 				continue
 			}
 			column := table.GetColumn(table.Partitioning.Columns[0])
-			class, _ := b.findOperatorClass(&catalog.Index{Method: "btree"}, &catalog.IndexKey{Type: column.Type})
+			class, _ := b.findOperatorClass(&catalog.Index{Method: selectValue(table.Partitioning.Strategy == "h", "hash", "btree")}, &catalog.IndexKey{Type: column.Type})
 			b.addRow("partrelid", table.OID, "partstrat", table.Partitioning.Strategy, "partnatts", 1, "partattrs", table.Partitioning.Columns,
 				"partclass", []catalog.OID{class}, "partcollation", []catalog.OID{b.getCollation(column)})
 			for _, partition := range b.scope.ListChildren(table.OID) {
@@ -98,7 +98,7 @@ func init() {
 	})
 	implement("pg_get_partkeydef", func(c *call) any {
 		if table := c.findRelation(0); table != nil && table.Partitioning != nil {
-			return selectValue(table.Partitioning.Strategy == "l", "LIST ", "RANGE ") + formatColumnNames(table, table.Partitioning.Columns)
+			return table.Partitioning.GetStrategyName() + " " + formatColumnNames(table, table.Partitioning.Columns)
 		}
 		return nil
 	})

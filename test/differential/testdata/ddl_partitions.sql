@@ -98,8 +98,6 @@ ALTER INDEX by_value ATTACH PARTITION first_by_value;
 INSERT INTO measurement VALUES ('1', 1), ('two', 2);
 SELECT city, value FROM second_city;
 SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relispartition ORDER BY 1;
--- refused
-CREATE TABLE hashed (a int) PARTITION BY HASH (a);
 CREATE TABLE parent (id serial PRIMARY KEY, name text NOT NULL CHECK (name <> ''));
 CREATE TABLE child (extra int, name text) INHERITS (parent);
 CREATE TABLE grandchild () INHERITS (child);

@@ -34,3 +34,9 @@ CREATE FUNCTION format_noon() RETURNS text LANGUAGE sql SET timezone = 'Asia/Tok
 SELECT format_noon(), '2026-01-01 12:00Z'::timestamptz::text;
 ALTER FUNCTION format_noon RESET timezone RESET search_path SET app.unit = 'kg';
 SELECT format_noon(), proconfig FROM pg_proc WHERE proname = 'format_noon';
+CREATE FUNCTION add_tax(amount numeric) RETURNS numeric IMMUTABLE RETURN round(amount * (1 + 0.19), 2);
+CREATE FUNCTION add_item(value int) RETURNS bigint LANGUAGE sql BEGIN ATOMIC INSERT INTO item VALUES (CASE WHEN value > 0 THEN value END); SELECT count(*) FROM item; END;
+CREATE FUNCTION wrong() RETURNS int LANGUAGE plpgsql RETURN 1;
+SET search_path = tenant;
+SELECT public.add_tax(10), public.add_item(9);
+RESET search_path;

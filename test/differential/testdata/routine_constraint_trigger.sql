@@ -1,0 +1,48 @@
+-- Constraint triggers, and other statements than writes in triggers.
+CREATE TABLE posting (id serial PRIMARY KEY, voucher int, amount int);
+CREATE TABLE log (id serial, note text);
+CREATE FUNCTION check_balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  IF (SELECT sum(amount) FROM posting WHERE voucher = NEW.voucher) <> 0 THEN RAISE check_violation USING MESSAGE = 'voucher ' || NEW.voucher || ' is unbalanced'; END IF;
+  INSERT INTO log (note) VALUES (NEW.voucher || ':' || NEW.amount); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER balanced AFTER INSERT OR UPDATE OF amount ON posting DEFERRABLE INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.amount <> 0) EXECUTE FUNCTION check_balance();
+INSERT INTO posting (voucher, amount) VALUES (1, 5);
+INSERT INTO posting (voucher, amount) VALUES (1, 5), (1, -5), (1, 0);
+BEGIN;
+INSERT INTO posting (voucher, amount) VALUES (2, 7);
+SELECT count(*) FROM log;
+SAVEPOINT attempt;
+INSERT INTO posting (voucher, amount) VALUES (3, 1);
+SET CONSTRAINTS balanced IMMEDIATE;
+ROLLBACK TO attempt;
+INSERT INTO posting (voucher, amount) VALUES (2, -7);
+COMMIT;
+BEGIN;
+UPDATE posting SET amount = 6 WHERE amount = 5;
+COMMIT;
+BEGIN;
+UPDATE posting SET amount = amount * 2 WHERE voucher = 1;
+SET CONSTRAINTS ALL IMMEDIATE;
+SELECT count(*) FROM log;
+SET CONSTRAINTS ALL DEFERRED;
+DO $$ BEGIN INSERT INTO posting (voucher, amount) VALUES (4, 1); RAISE 'undone'; EXCEPTION WHEN raise_exception THEN INSERT INTO posting (voucher, amount) VALUES (5, 2); END $$;
+INSERT INTO posting (voucher, amount) VALUES (5, -2);
+COMMIT;
+SELECT note FROM log ORDER BY id;
+SELECT voucher, amount FROM posting ORDER BY 1, 2;
+CREATE FUNCTION create_ledger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  EXECUTE format('CREATE TABLE ledger_%s AS SELECT %s AS id', NEW.id, NEW.id); REFRESH MATERIALIZED VIEW tenants; RETURN NULL; END $$;
+CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY tenants; RETURN NEW; END $$;
+CREATE TABLE tenant (id int PRIMARY KEY);
+CREATE MATERIALIZED VIEW tenants AS SELECT count(*) FROM tenant;
+CREATE CONSTRAINT TRIGGER ledger AFTER INSERT ON tenant FOR EACH ROW EXECUTE FUNCTION create_ledger();
+CREATE TRIGGER announce BEFORE INSERT ON tenant FOR EACH ROW EXECUTE FUNCTION announce();
+INSERT INTO tenant VALUES (1), (2) RETURNING id;
+BEGIN;
+INSERT INTO tenant VALUES (3);
+SET CONSTRAINTS ledger DEFERRED;
+ROLLBACK;
+BEGIN;
+INSERT INTO tenant VALUES (4);
+COMMIT;
+SELECT *, to_regclass('ledger_3') FROM ledger_1, ledger_2, ledger_4, tenants;
+SELECT pg_get_triggerdef(oid), tgdeferrable, tginitdeferred, tgconstraint <> 0 FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1;
