@@ -238,9 +238,7 @@ func (l *aggregateList) compileAggregate(node *ir.Aggregate) vector.Expression {
 }
 
 func applyNumericOperator(name string, operands ...vector.Expression) vector.Expression {
-	overloads := builtin.FindOperators(name)
-	index := slices.IndexFunc(overloads, func(o *builtin.Operator) bool { return o.Left == types.Numeric && o.Right == types.Numeric })
-	return vector.NewCall(overloads[index].Function, types.Numeric, operands, nil)
+	return vector.NewCall(findOperator(name, types.Numeric, types.Numeric).Function, types.Numeric, operands, nil)
 }
 
 func convertToNumeric(value vector.Expression, t *types.Type) vector.Expression {

@@ -21,6 +21,35 @@ func getCollation(expression ir.Expr) types.Collation {
 	return expression.GetType().Type.GetBase().Collation
 }
 
+// timeTypes lists the types whose mixed comparisons convert an operand to the later of the two.
+var timeTypes = []*types.Type{types.Date, types.Timestamp, types.Timestamptz}
+
+// unifyTimeTypes returns an equality of two different time types as a native one, and any other call as it is.
+func unifyTimeTypes(call *ir.Call) *ir.Call {
+	if call.Operator == nil || call.Function.Native != "" || call.Operator.Name != "=" {
+		return call
+	}
+	ranks := []int{slices.Index(timeTypes, call.Operator.Left), slices.Index(timeTypes, call.Operator.Right)}
+	if slices.Min(ranks) < 0 {
+		return call
+	}
+	common, arguments, narrow := timeTypes[slices.Max(ranks)], slices.Clone(call.Arguments), slices.Index(ranks, slices.Min(ranks))
+	cast := builtin.FindCast(timeTypes[ranks[narrow]], common).Function
+	arguments[narrow] = &ir.Cast{Typed: ir.NewTyped(common), Operand: arguments[narrow], Method: ir.CastFunction, Function: cast}
+	equality := findOperator("=", common, common)
+	return &ir.Call{Typed: call.Typed, Function: equality.Function, Operator: equality, Arguments: arguments}
+}
+
+// findOperator returns nil if there is none.
+func findOperator(name string, left, right *types.Type) *builtin.Operator {
+	for _, operator := range builtin.FindOperators(name) {
+		if operator.Left == left && operator.Right == right {
+			return operator
+		}
+	}
+	return nil
+}
+
 // compileComparison returns nil unless call is a comparison that needs no function.
 func (p *planner) compileComparison(call *ir.Call) vector.Expression {
 	if outcomes := operatorOutcomes[call.Function.Native]; outcomes != 0 {
@@ -33,7 +62,7 @@ func (p *planner) compileComparison(call *ir.Call) vector.Expression {
 	if call.Operator == nil || operatorOutcomes[call.Operator.Name] == 0 {
 		return nil
 	}
-	timeTypes, argumentTypes := []*types.Type{types.Date, types.Timestamp, types.Timestamptz}, listTypes(call.Arguments)
+	argumentTypes := listTypes(call.Arguments)
 	if len(argumentTypes) != 2 || !slices.Contains(timeTypes, argumentTypes[0]) || !slices.Contains(timeTypes, argumentTypes[1]) {
 		return nil
 	}

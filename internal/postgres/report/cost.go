@@ -5,8 +5,11 @@ import "time"
 const (
 	// scannedRowTime is about the processor time for one row of a scan with its share of the other operators.
 	scannedRowTime = 50 * time.Nanosecond
+	// pairsPerScannedRow candidates of a join take that time too.
+	pairsPerScannedRow = 4
 	// SQLite gets one part in this many of the time to read all tables, or in shortcutDivisor if it may have a shortcut.
 	headStartDivisor, shortcutDivisor = 32, 2
+	maxHeadStart                      = 24 * time.Hour
 	// A result of more than maxJoinedResultCount rows is streamed by SQLite instead of waiting in temporary files.
 	maxJoinedResultCount = 50e6
 )
@@ -35,7 +38,7 @@ func (c *costSummary) isWorthwhile(result relation) bool {
 func (c *costSummary) getHeadStart(workerCount int) time.Duration {
 	rowCount := c.tableRowCount/headStartDivisor + c.searchableRowCount/shortcutDivisor
 	if c.canEndEarly {
-		rowCount = c.tableRowCount / shortcutDivisor
+		rowCount = max(rowCount, c.tableRowCount/shortcutDivisor)
 	}
-	return time.Duration(rowCount/float64(workerCount)) * scannedRowTime
+	return time.Duration(min(rowCount/float64(workerCount), float64(maxHeadStart/scannedRowTime))) * scannedRowTime
 }

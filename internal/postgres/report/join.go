@@ -7,8 +7,12 @@ import (
 	"quorate/internal/postgres/vector"
 )
 
-// semiJoinSelectivity is assumed for a condition with a subquery.
-const semiJoinSelectivity = 0.5
+const (
+	// semiJoinSelectivity is assumed for a condition with a subquery.
+	semiJoinSelectivity = 0.5
+	// Beyond maxRowsPerKey, the rows with one key cost more than finding them.
+	maxRowsPerKey = 16
+)
 
 // joinKind says which rows a join of a left and a right side passes.
 type joinKind struct {
@@ -39,6 +43,9 @@ func splitKeys(terms []ir.Expr, rightSources []*ir.Source) (keys []keyPair, othe
 	}
 	for _, term := range terms {
 		call, isCall := term.(*ir.Call)
+		if isCall {
+			call = unifyTimeTypes(call)
+		}
 		if !isCall || call.Function.Native != "=" || !vector.IsKeyType(call.Arguments[0].GetType().Type) || getCollation(call.Arguments[0]) != getCollation(call.Arguments[1]) {
 			others = append(others, term)
 			continue
@@ -109,12 +116,13 @@ func (p *planner) join(kind joinKind, left, right relation, terms []ir.Expr, mar
 		}
 	}
 	pairs := relation{operator: &vector.Join{Build: left.operator, Probe: right.operator, PassesPairs: true}}
+	// An index may spare SQLite the pairs that fail the other terms, and all but the first of a subquery.
+	if slices.ContainsFunc(others, readsIndexKey) || !kind.passesPairs && pairCount > maxRowsPerKey*left.rowCount && slices.ContainsFunc(terms, readsIndexKey) {
+		p.cost.searchableRowCount += pairCount / pairsPerScannedRow
+	}
 	var conditions []vector.Expression
 	for _, term := range others {
 		conditions, pairCount = append(conditions, p.compileFor(pairs, term)), pairCount*semiJoinSelectivity
-		if keys == nil {
-			p.checkForIndexSearch(term)
-		}
 	}
 	return p.joinOnColumns(kind, joinSide{left, leftKeys, kind.leftRows}, joinSide{right, rightKeys, kind.rightRows}, conditions, mark, pairCount)
 }
@@ -136,14 +144,13 @@ func (side joinSide) isBetterBuild(other joinSide) bool {
 }
 
 func (p *planner) joinOnColumns(kind joinKind, left, right joinSide, conditions []vector.Expression, mark *vector.Column, pairCount float64) relation {
-	// Each row of a subquery would visit all rows with its key in a table of the outer query.
-	const maxRowsPerKey = 16
 	for index, key := range left.keys {
 		if !vector.HasFormOf(key, right.keys[index].Type) {
 			refuse("a join of the types %s and %s", key.Type, right.keys[index].Type)
 		}
 	}
 	build, probe := right, left
+	// Each row of a subquery would visit all rows with its key in a table of the outer query.
 	if kind != membershipJoin && left.isBetterBuild(right) && (kind.passesPairs || left.rowCount <= maxRowsPerKey*p.estimateGroupCount(left.relation, left.keys)) {
 		build, probe = left, right
 	}

@@ -104,10 +104,14 @@ func mayEndEarly(q *ir.Query) bool {
 		return !s.IsGrouped
 	}
 	column := ir.AsColumn(first)
-	return column != nil && (!column.Source.IsTable() && column.Source.Query != nil && column.Source.Query.Select != nil && !column.Source.Query.Select.IsGrouped ||
-		slices.ContainsFunc(column.Source.Indexes, func(index ir.IndexDefinition) bool {
-			return slices.ContainsFunc(index.Keys, func(key ir.Expr) bool { return ir.Equal(column, key) })
-		}))
+	if column == nil || column.Source.IsTable() {
+		return column != nil && readsIndexKey(column)
+	}
+	inner := column.Source.Query
+	if table := column.Source.CommonTable; table != nil {
+		inner = table.Query
+	}
+	return inner != nil && (inner.Select == nil || !inner.Select.IsGrouped)
 }
 
 func (p *planner) findSourceOrder(item ir.FromItem) []vector.SortKey {

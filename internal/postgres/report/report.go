@@ -99,7 +99,7 @@ func NewPlan(statement *ir.Statement, inputs Inputs) (plan *Plan, err error) {
 			execution.Close()
 			failed, isFailure := cause.(failure)
 			if !isFailure {
-				panic(cause)
+				failed.err = vector.NewPanicError(cause)
 			}
 			plan, err = nil, failed.err
 		}

@@ -159,10 +159,8 @@ func (p *planner) joinQuantifiedQuery(outer relation, subquery *ir.Subquery, kin
 // negateInequality returns NOT condition, as an equality if it can.
 func negateInequality(condition ir.Expr) ir.Expr {
 	if call, _ := condition.(*ir.Call); call != nil && call.Function.Native == "<>" && call.Operator != nil {
-		for _, operator := range builtin.FindOperators("=") {
-			if operator.Left == call.Operator.Left && operator.Right == call.Operator.Right {
-				return &ir.Call{Typed: call.Typed, Function: operator.Function, Operator: operator, Arguments: call.Arguments}
-			}
+		if operator := findOperator("=", call.Operator.Left, call.Operator.Right); operator != nil {
+			return &ir.Call{Typed: call.Typed, Function: operator.Function, Operator: operator, Arguments: call.Arguments}
 		}
 	}
 	return ir.NewLogical(ir.Not, condition)
@@ -209,6 +207,9 @@ func (p *planner) joinScalarQuery(outer relation, subquery *ir.Subquery) (relati
 		aggregates := p.compileAggregates(&inner, right.keys, []ir.Expr{target})
 		right.relation = p.aggregate(inner, right.keys, aggregates.calls)
 		aggregates.substituteResults(true)
+		if slices.ContainsFunc(aggregates.calls, func(c vector.AggregateCall) bool { return c.Kind == vector.Minimum || c.Kind == vector.Maximum }) && readsIndexKey(target) {
+			p.cost.searchableRowCount += inner.rowCount
+		}
 		joined := p.joinOnColumns(leftOuterJoin, left, right, nil, nil, outer.rowCount)
 		joined.sources = outer.sources
 		p.joinSubqueries(&joined, target)

@@ -161,6 +161,16 @@ func (p *planner) checkForIndexSearch(term ir.Expr) {
 	}}.WalkExpr(term)
 }
 
+// readsIndexKey reports whether term reads a column that is any key of an index.
+func readsIndexKey(term ir.Expr) bool {
+	return ir.Contains(term, func(expression ir.Expr) bool {
+		column, isColumn := expression.(*ir.ColumnRef)
+		return isColumn && slices.ContainsFunc(column.Source.Indexes, func(index ir.IndexDefinition) bool {
+			return slices.ContainsFunc(index.Keys, func(key ir.Expr) bool { return ir.Equal(column, key) })
+		})
+	})
+}
+
 func (p *planner) compileColumn(reference *ir.ColumnRef) *vector.Column {
 	source, index := reference.Source, reference.Index
 	columns := p.columns[source]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -112,17 +111,20 @@ func requireSuccess(err error) {
 	}
 }
 
-// catchFailure also survives the damaged content of a page, which SQLite can then report.
+// NewPanicError takes the result of recover.
+func NewPanicError(cause any) error {
+	return fmt.Errorf("%w: %v\n%s", ErrInternal, cause, debug.Stack())
+}
+
+// catchFailure recovers from any panic, such as one for the damaged content of a page. A worker shares no state with other queries.
 func catchFailure(run func()) (err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case failure:
 			err = cause.err
-		case runtime.Error:
-			err = fmt.Errorf("%w: %w\n%s", ErrInternal, cause, debug.Stack())
 		default:
-			panic(cause)
+			err = NewPanicError(cause)
 		}
 	}()
 	run()
@@ -156,8 +158,11 @@ func (x *Execution) Close() {
 	x.memory.release(int(x.memory.usedBytes.Load()))
 }
 
-// CountWorkers returns the number of tasks that would run at once now.
-func (x *Execution) CountWorkers() int { return min(len(x.workers), countUsableProcessors()) }
+// CountWorkers returns the number of tasks that would run at once now. Concurrent queries divide the workers, and so their memory.
+func (x *Execution) CountWorkers() int {
+	queryCount := max(int(runningCount.Load()), 1)
+	return (min(len(x.workers), countUsableProcessors()) + queryCount - 1) / queryCount
+}
 
 func (x *Execution) createFile() File {
 	x.filesMutex.Lock()
@@ -199,7 +204,7 @@ func (x *Execution) runTasks(taskCount int, run func(w *worker, index int)) {
 		}
 	}
 	var group sync.WaitGroup
-	for _, w := range x.workers[1:max(min(taskCount, len(x.workers), countUsableProcessors()), 1)] {
+	for _, w := range x.workers[1:max(min(taskCount, x.CountWorkers()), 1)] {
 		group.Go(func() { runWorker(w) })
 	}
 	runWorker(x.workers[0])
@@ -222,11 +227,16 @@ func (w *worker) takePositions(rowCount int) uint64 {
 	return uint64(w.task)<<positionBits + uint64(w.positionCount-rowCount)
 }
 
+// runningCount counts the calls of Run in progress.
+var runningCount atomic.Int32
+
 // Result holds the rows of a query until its Execution is closed.
 type Result struct{ rows *spool }
 
 // Run computes the given columns of root.
 func (x *Execution) Run(root Operator, columns []*Column) (result Result, _ error) {
+	runningCount.Add(1)
+	defer runningCount.Add(-1)
 	err := catchFailure(func() {
 		result.rows = x.newSpool(columns, unpartitioned)
 		root.run(x, request{columns: addColumns(nil, columns...)}, func(b *batch) {

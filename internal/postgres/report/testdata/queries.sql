@@ -40,7 +40,7 @@ SELECT id, sum(total) OVER w, rank() OVER w, dense_rank() OVER w, count(note) OV
 SELECT id, lag(number, 2, '-') OVER w, lead(total) OVER w, ntile(7) OVER w, first_value(id) OVER (w ROWS 3 PRECEDING), max(total) OVER (w ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING),
   sum(total) OVER (w ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM invoices WINDOW w AS (ORDER BY issued, id) ORDER BY 1;
 SELECT customer_id FROM invoices WHERE batch = 1 UNION SELECT id FROM customers WHERE id < 9 EXCEPT SELECT customer_id FROM invoices WHERE total > 44 ORDER BY 1;
-SELECT day::date, count(i.id) FROM generate_series(TIMESTAMP '2025-12-30', '2026-01-04', '1 day') day LEFT JOIN invoices i ON i.issued = day::date GROUP BY 1 ORDER BY 1;
+SELECT day::date, count(i.id) FROM generate_series(TIMESTAMP '2025-12-30', '2026-01-04', '1 day') day LEFT JOIN invoices i ON i.issued = day GROUP BY 1 ORDER BY 1;
 SELECT top.*, (SELECT count(*) FROM lines WHERE invoice_id = top.id) FROM (SELECT id FROM invoices ORDER BY total DESC, id LIMIT 30) top;
 SELECT kind, stddev(amount), var_pop(position), variance(DISTINCT position), sum(amount / position) FROM lines GROUP BY 1 ORDER BY 1;
 SELECT position, sum(amount::float8) FROM lines GROUP BY 1 ORDER BY 1;
