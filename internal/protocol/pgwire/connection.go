@@ -220,8 +220,10 @@ func (c *connection) readMessage() (messageType byte, body []byte, err error) {
 	}
 	// Shutdown sets isClosing before it interrupts the read with a deadline, so this order cannot
 	// overwrite that deadline unnoticed.
-	c.updateReadDeadline()
 	isIdle := !c.isBusy()
+	if isIdle || !c.reader.HasBufferedMessage() { // The other messages of a request have usually arrived with the first.
+		c.updateReadDeadline()
+	}
 	if err = os.ErrDeadlineExceeded; (!isIdle || c.mayBeginRequest()) && !c.hasLostLocks.Load() {
 		messageType, body, err = c.reader.ReadMessage(query.MaxRequestBytes)
 	}

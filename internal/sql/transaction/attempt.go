@@ -47,7 +47,8 @@ func (t *Transaction) isUndoExpensive() bool { return t.readCommitted.changesSch
 // prepareCopyLocked attaches the private copy, if possible in a state to which the connection can roll back.
 func (t *Transaction) prepareCopyLocked() error {
 	r := &t.readCommitted
-	if t.getSequence() < r.minSequence && (!t.hasCopy() || len(t.log.Observations) == 0 || t.canMoveWriteSet() || t.hasOutdatedSchema() || t.isUndoExpensive()) {
+	if t.getSequence() < r.minSequence && (!t.hasCopy() || len(t.log.Observations) == 0 || t.hasOutdatedSchema() || t.isUndoExpensive() ||
+		t.canMoveWriteSet() && !mutation.IsEnabled(mutation.SkipStatementValidation)) {
 		if err := t.advanceLocked(); err != nil {
 			return err
 		}
