@@ -157,6 +157,8 @@ func (p *planner) compileNode(expression ir.Expr, t *types.Type) vector.Expressi
 		return p.compileCall(map[ir.ChoiceKind]*builtin.Function{ir.Greatest: builtin.Greatest, ir.Least: builtin.Least}[node.Kind], t, node.Operands...)
 	case *ir.Case:
 		return p.compileCase(node)
+	case *ir.RowComparison:
+		return p.compile(restateRowComparison(node.Pairs))
 	case *ir.Quantified:
 		return p.compileQuantified(node)
 	case *ir.Subquery:

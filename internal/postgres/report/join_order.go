@@ -31,6 +31,7 @@ type joinGraph struct {
 	items     []ir.FromItem
 	relations []relation
 	leftJoins []leftJoin
+	laterals  []lateralItem
 	terms     []term
 }
 
@@ -57,7 +58,7 @@ func (p *planner) planFrom(items []ir.FromItem, terms []ir.Expr) relation {
 			g.relations = append(g.relations, p.planSource(item.(*ir.Source), own))
 		}
 	}
-	for len(g.relations) > 1 || len(g.leftJoins) > 0 || len(g.terms) > 0 {
+	for len(g.relations) > 1 || len(g.leftJoins) > 0 || len(g.laterals) > 0 || len(g.terms) > 0 {
 		g.chooseStep()()
 	}
 	return g.relations[0]
@@ -66,7 +67,9 @@ func (p *planner) planFrom(items []ir.FromItem, terms []ir.Expr) relation {
 func (g *joinGraph) addItem(item ir.FromItem) {
 	join, isJoin := item.(*ir.Join)
 	if !isJoin || join.Kind == ir.JoinFull {
-		g.items = append(g.items, item)
+		if !g.addLateral(item, nil) {
+			g.items = append(g.items, item)
+		}
 		return
 	}
 	left, right, terms := join.Left, join.Right, ir.SplitConjunction(join.Condition)
@@ -79,7 +82,9 @@ func (g *joinGraph) addItem(item ir.FromItem) {
 	if join.Kind == ir.JoinRight {
 		left, right = right, left
 	}
-	g.addItem(left)
+	if g.addItem(left); g.addLateral(right, join) {
+		return
+	}
 	var added leftJoin
 	var rightTerms []ir.Expr
 	for _, expression := range terms {
@@ -181,6 +186,7 @@ func (g *joinGraph) chooseStep() (best func()) {
 				})
 			}
 		}
+		g.offerLaterals(index, offer)
 		for position, outer := range g.leftJoins {
 			if r.hasSources(outer.required) {
 				offer(max(g.estimateJoinCost(r, outer.right, outer.terms), r.rowCount), func() {

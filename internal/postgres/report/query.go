@@ -32,8 +32,8 @@ func (p *planner) planQuery(q *ir.Query, isOrderVisible bool) (relation, []*vect
 			values.Rows = append(values.Rows, cells)
 		}
 		return newValuesRelation(values), values.Columns
-	case q.Select.HasSetFunctions || q.WithTies:
-		refuse("WITH TIES or a set-returning function in the select list")
+	case q.WithTies:
+		refuse("WITH TIES")
 	}
 	return p.planSelect(q, isOrderVisible || q.Limit != nil || q.Offset != nil)
 }
@@ -46,6 +46,9 @@ func newValuesRelation(values *vector.Values) relation {
 func (p *planner) planSelect(q *ir.Query, isOrderVisible bool) (relation, []*vector.Column) {
 	s := q.Select
 	r := p.planFrom(s.From, ir.SplitConjunction(s.Where))
+	if s.HasSetFunctions {
+		r = p.expandOutputs(r, q)
+	}
 	// tieBreakers give equal rows an order.
 	var tieBreakers []*vector.Column
 	if s.IsGrouped {
@@ -184,9 +187,6 @@ func (p *planner) selectFirstRows(r relation, keys []*vector.Column, order []vec
 func (p *planner) planSetOperation(q *ir.Query, isOrderVisible bool) (relation, []*vector.Column) {
 	operation, columns, isRight := q.SetOperation, p.newColumns(q.Columns), p.execution.NewColumn(types.Bool)
 	isUnionAll := operation.IsAll && operation.Operator == ir.Union
-	if operation.IsAll && !isUnionAll {
-		refuse("%s ALL", operation.Operator)
-	}
 	all := &vector.Append{Columns: append(slices.Clip(columns), isRight)}
 	r := relation{operator: all}
 	var children []*Node
@@ -203,6 +203,9 @@ func (p *planner) planSetOperation(q *ir.Query, isOrderVisible bool) (relation, 
 	}
 	if r.node = newNode("APPEND", r.rowCount, children...); isUnionAll {
 		return r, columns
+	}
+	if operation.IsAll {
+		return p.sortAndLimit(p.repeatSetRows(r, operation.Operator, columns, isRight), appendTieBreakers(nil, columns), q), columns
 	}
 	lowest, highest := p.execution.NewColumn(types.Bool), p.execution.NewColumn(types.Bool)
 	r = p.aggregate(r, columns, []vector.AggregateCall{

@@ -107,6 +107,7 @@ func NewPlan(statement *ir.Statement, inputs Inputs) (plan *Plan, err error) {
 	optimize.FlattenSubqueries(statement)
 	optimize.Rewrite(statement, func(ir.Expr) (query.Value, bool) { return query.Value{}, false })
 	p := newPlanner(execution, inputs)
+	p.decorrelate(statement)
 	result, columns := p.planQuery(statement.Query, true)
 	plan = &Plan{execution: execution, operator: result.operator, columns: columns, preparations: p.preparations}
 	plan.IsWorthwhile, plan.HeadStart = p.cost.isWorthwhile(result), p.cost.getHeadStart(execution.CountWorkers())

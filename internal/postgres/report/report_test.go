@@ -56,16 +56,16 @@ const createNumbersSQL = "CREATE TABLE numbers AS SELECT n AS id, n % 100 AS rem
 func TestCostRuleLeavesShortAndStreamingQueriesToSQLite(t *testing.T) {
 	d := openDatabase(t, createNumbersSQL, "ALTER TABLE numbers ADD PRIMARY KEY (id)")
 	for sql, isReport := range map[string]bool{
-		"SELECT remainder, count(*) FROM numbers GROUP BY 1":                  true,
-		"SELECT label FROM numbers WHERE remainder + 1 = 7":                   true,
-		"SELECT * FROM numbers a JOIN numbers b ON a.label = b.label":         true,
-		"SELECT * FROM numbers WHERE id = 5":                                  false,
-		"SELECT sum(remainder) FROM numbers WHERE id BETWEEN 100 AND 900":     false,
-		"SELECT * FROM numbers ORDER BY id DESC LIMIT 10":                     false,
-		"SELECT * FROM numbers":                                               false,
-		"SELECT count(*) FROM numbers WHERE random() < 2":                     false,
-		"SELECT count(*) FROM numbers GROUP BY ARRAY[remainder] ORDER BY 1":   false,
-		"SELECT count(*) FROM numbers a, LATERAL (SELECT a.id + 1 LIMIT 1) b": false,
+		"SELECT remainder, count(*) FROM numbers GROUP BY 1":                true,
+		"SELECT label FROM numbers WHERE remainder + 1 = 7":                 true,
+		"SELECT * FROM numbers a JOIN numbers b ON a.label = b.label":       true,
+		"SELECT * FROM numbers WHERE id = 5":                                false,
+		"SELECT sum(remainder) FROM numbers WHERE id BETWEEN 100 AND 900":   false,
+		"SELECT * FROM numbers ORDER BY id DESC LIMIT 10":                   false,
+		"SELECT * FROM numbers":                                             false,
+		"SELECT count(*) FROM numbers WHERE random() < 2":                   false,
+		"SELECT count(*) FROM numbers GROUP BY ARRAY[remainder] ORDER BY 1": false,
+		"SELECT count(*) FROM numbers WHERE ctid IS NOT NULL":               false,
 	} {
 		if plan := d.MustRun("EXPLAIN " + sql); strings.Contains(plan, "REPORT") != isReport {
 			t.Errorf("%s has the plan\n%s\nexpected a report: %t", sql, plan, isReport)

@@ -189,6 +189,11 @@ func (p *planner) mayBeNull(condition ir.Expr) bool {
 // joinScalarQuery computes a correlated subquery for each value of the keys by which it is correlated.
 func (p *planner) joinScalarQuery(outer relation, subquery *ir.Subquery) (relation, vector.Expression) {
 	q := subquery.Source.Query
+	if s := q.Select; s != nil && s.IsGrouped && p.evaluateCount(q.Limit, 1) > 0 {
+		joined := p.joinAggregates(outer, q)
+		p.joinSubqueries(&joined, s.Targets[0])
+		return joined, p.compileFor(joined, s.Targets[0])
+	}
 	inner, correlated := p.splitCorrelation(q)
 	pairs, others := splitKeys(correlated, inner.sources)
 	target, limit := q.Select.Targets[0], p.evaluateCount(q.Limit, unlimitedCount)
@@ -202,18 +207,6 @@ func (p *planner) joinScalarQuery(outer relation, subquery *ir.Subquery) (relati
 		if column := ir.AsColumn(pair.right); column != nil && getCollation(column) == getCollation(pair.right) {
 			storedKeys = append(storedKeys, column.Index)
 		}
-	}
-	if q.Select.IsGrouped {
-		aggregates := p.compileAggregates(&inner, right.keys, []ir.Expr{target})
-		right.relation = p.aggregate(inner, right.keys, aggregates.calls)
-		aggregates.substituteResults(true)
-		if slices.ContainsFunc(aggregates.calls, func(c vector.AggregateCall) bool { return c.Kind == vector.Minimum || c.Kind == vector.Maximum }) && readsIndexKey(target) {
-			p.cost.searchableRowCount += inner.rowCount
-		}
-		joined := p.joinOnColumns(leftOuterJoin, left, right, nil, nil, outer.rowCount)
-		joined.sources = outer.sources
-		p.joinSubqueries(&joined, target)
-		return joined, p.compileFor(joined, target)
 	}
 	value := p.project(&inner, target)
 	switch source := inner.sources[0]; {
