@@ -15,6 +15,9 @@ import (
 	"quorate/internal/platform/scheduler"
 )
 
+// readsPerSocketOption separates the calls of DelayAcknowledgements on one connection.
+const readsPerSocketOption = 64
+
 // errClosedWithNotice ends a connection whose dialer sent the empty frame that announces an idle close.
 var errClosedWithNotice = errors.New("idle connection closed")
 
@@ -46,9 +49,16 @@ func (t *Transport) dialMessageConn(key outboxKey) (*messageConn, error) {
 }
 
 // flushingReader calls Flush before each read, so that the answers to all received messages share their writes.
-type flushingReader struct{ conn *messageConn }
+type flushingReader struct {
+	conn      *messageConn
+	readCount int
+}
 
-func (r flushingReader) Read(buffer []byte) (int, error) {
+func (r *flushingReader) Read(buffer []byte) (int, error) {
+	if r.readCount++; r.readCount%readsPerSocketOption == 0 && r.conn.polled != nil {
+		// Nothing travels the other way, so the kernel would otherwise answer each message with a packet of its own.
+		_ = r.conn.polled.DelayAcknowledgements() // Read reports a closed connection.
+	}
 	scheduler.Yield() // Other peers' messages may have arrived too.
 	r.conn.transport.Flush()
 	return r.conn.Read(buffer)
@@ -56,7 +66,7 @@ func (r flushingReader) Read(buffer []byte) (int, error) {
 
 // receiveMessages runs until the connection ends, and returns the cause.
 func (c *messageConn) receiveMessages() error {
-	reader := bufio.NewReaderSize(flushingReader{c}, maxInlineBytes)
+	reader := bufio.NewReaderSize(&flushingReader{conn: c}, maxInlineBytes)
 	defer c.transport.Flush()
 	var buffer []byte
 	for {

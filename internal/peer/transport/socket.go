@@ -27,6 +27,7 @@ type peerConn struct {
 	net.Conn
 	socket *socket
 	remote *membership.Process // Set by the handshake.
+	polled *scheduler.Conn     // Set by moveToWorkers.
 }
 
 // Close omits the TLS closure alert, for which it could wait. Every protocol on a stream delimits
@@ -38,7 +39,7 @@ func (c *peerConn) Close() error { return c.socket.Close() }
 func (c *peerConn) moveToWorkers() error {
 	moved, err := scheduler.NewConn(c.socket.Conn.(*net.TCPConn), nil)
 	if err == nil {
-		c.socket.Conn = moved
+		c.socket.Conn, c.polled = moved, moved
 	}
 	return err
 }

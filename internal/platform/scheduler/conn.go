@@ -223,6 +223,14 @@ func (c *Conn) SetResetOnClose(shouldReset bool) error {
 	})
 }
 
+// DelayAcknowledgements keeps the kernel from acknowledging each small segment as soon as it is read. The kernel
+// reverts that after a pause of about 40 ms.
+func (c *Conn) DelayAcknowledgements() error {
+	return c.useDescriptor(func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+	})
+}
+
 // CloseWrite shuts down the sending side.
 func (c *Conn) CloseWrite() error {
 	return c.useDescriptor(func(descriptor int) error { return unix.Shutdown(descriptor, unix.SHUT_WR) })
