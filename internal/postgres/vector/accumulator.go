@@ -224,7 +224,8 @@ type generalAccumulator struct {
 	// arguments is the input of builtin.AggregateDispatcher.
 	arguments   []query.Value
 	resultClass class
-	// retainedBytes is about the size of the arguments so far, if retainsRows.
+	// If retainsRows, groupBytes is about the size of each group's arguments up to maxUnreservedBytes, and retainedBytes their sum.
+	groupBytes    []int
 	retainedBytes int
 	retainsRows   bool
 }
@@ -241,18 +242,20 @@ func newGeneralAccumulator(c *AggregateCall) *generalAccumulator {
 }
 
 func (g *generalAccumulator) resize(groupCount int) int {
-	g.states = extend(g.states, groupCount)
+	g.states, g.groupBytes = extend(g.states, groupCount), extend(g.groupBytes, groupCount)
 	return generalGroupBytes*cap(g.states) + g.retainedBytes
 }
 
-func (g *generalAccumulator) removeGroups() { g.states, g.retainedBytes = nil, 0 }
+func (g *generalAccumulator) removeGroups() { g.states, g.groupBytes, g.retainedBytes = nil, nil, 0 }
 
 func (g *generalAccumulator) addRows(w *worker, groups []int32, arguments []*vector) {
-	const packedValueBytes = 12
+	// An Aggregation reserves its own memory beyond about maxUnreservedBytes.
+	const packedValueBytes, maxUnreservedBytes = 12, 128 << 10
 	for row, group := range groups {
 		for index, v := range arguments {
-			if g.arguments[1+index] = v.getValue(&w.arena, row); g.retainsRows {
-				g.retainedBytes += packedValueBytes + len(g.arguments[1+index].Bytes())
+			if g.arguments[1+index] = v.getValue(&w.arena, row); g.retainsRows && g.groupBytes[group] < maxUnreservedBytes {
+				byteCount := packedValueBytes + len(g.arguments[1+index].Bytes())
+				g.groupBytes[group], g.retainedBytes = g.groupBytes[group]+byteCount, g.retainedBytes+byteCount
 			}
 		}
 		requireSuccess(g.states[group].AddRow(&w.call, g.arguments))
