@@ -65,8 +65,9 @@ Functions allocate on Go's heap, which the budget did not see. One statement cou
 | **A high-water mark for each call, aggregate, cursor and routine frame** | The dispatcher charges four times the arguments above 64 KiB, plus 80 bytes for each element if the function lists them. A function that can grow beyond its arguments charges where it checked the 64 MiB limit. The charge counts toward the connection's limit, and fails like SQLite's own allocations |
 
 With `--memory-mib 1024`, 15 extreme statements, each on a fresh node, peaked at 136 to 639 MB of resident memory, most of it garbage that the collector was free to keep. Eight
-aggregates of 60 MB, a sort of 30 million elements and 13 variables of 15 MB now fail with the statement's memory limit. The text format of one array, record or
-`jsonb` is still charged only once it exists; it stops at 128 MiB.
+aggregates of 60 MB, a sort of 30 million elements and 13 variables of 15 MB now fail with the statement's memory limit. The text of an array, a record or a `jsonb` can be
+thousands of times its value, and was charged only once it existed, at up to 128 MiB. Each element now passes `Context.CheckOutput`, which charges the running call, or in the
+protocol the row that is being sent. Set-returning functions and the simple expressions of PL/pgSQL still charge their result afterwards.
 
 ## Subscripts in loops
 

@@ -40,7 +40,7 @@ type Call struct {
 	RunQuery func(environment *Environment, sql string, parameters []Value, visit func(row []Value) error) error
 	// EmbeddedRoutines belongs to the implementation of CallEmbeddedRoutine.
 	EmbeddedRoutines any
-	// Reservation is that of a scalar function. The caller of DispatchScalar releases it once it has copied the result.
+	// Reservation is that of a scalar function. EndScalar releases it.
 	Reservation
 	// owner is the reservation of the running call, aggregate or cursor, or nil.
 	owner *Reservation

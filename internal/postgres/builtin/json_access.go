@@ -80,8 +80,18 @@ func (v jsonValue) convert(c *Call, asText bool) (Value, error) {
 		return query.NewTextBytes(v.content), nil
 	case v.getKind() == jsonb.KindString:
 		return query.NewTextBytes(v.getString()), nil
+	case v.isBinary:
+		return c.returnDocumentText(v.content, false)
 	}
 	return c.returnText(v.appendJSON(c.getBuffer()))
+}
+
+func (c *Call) returnDocumentText(document jsonb.Document, isPretty bool) (Value, error) {
+	text, err := document.AppendCheckedText(c.getBuffer(), isPretty, func(output []byte) error { return c.reserveValue(len(output)) })
+	if err != nil {
+		return Value{}, err
+	}
+	return c.returnText(text)
 }
 
 // findMember returns the last value of key.
@@ -219,7 +229,7 @@ func (t *table) addJSONAccess() {
 		})
 	}
 	t.addScalar("jsonb_pretty", func(c *Call, a []Value) (Value, error) {
-		return c.returnText(jsonb.Document(a[0].Bytes()).AppendPretty(c.getBuffer()))
+		return c.returnDocumentText(a[0].Bytes(), true)
 	})
 	for _, cast := range t.casts {
 		if cast.Source == types.JSONB && cast.Function != nil {
@@ -322,7 +332,13 @@ func populateValue(c *Call, v jsonValue, target *types.Type, modifier types.Modi
 	case kind == jsonb.KindString && target != types.JSON && target != types.JSONB:
 		text = v.getString()
 	default:
-		text = v.appendJSON(nil)
+		if text = v.content; v.isBinary {
+			formatted, err := c.returnDocumentText(v.content, false)
+			if err != nil {
+				return Value{}, err
+			}
+			text = bytes.Clone(formatted.Bytes())
+		}
 	}
 	return target.ParseTextWithModifier(&c.Context, text, modifier)
 }

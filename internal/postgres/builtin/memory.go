@@ -125,3 +125,12 @@ func (t *table) classifyMemoryUse() {
 		f.memoryUse = readsArguments
 	}
 }
+
+// ChargeOutput implements types.Context.ReserveOutput for the running call or aggregate.
+func (c *Call) ChargeOutput(byteCount int) error { return c.reserve(byteCount) }
+
+// EndScalar follows DispatchScalar, once the result is copied.
+func (c *Call) EndScalar() {
+	c.Release()
+	c.owner = nil
+}

@@ -26,15 +26,31 @@ func AppendQuoted(output, text []byte) []byte {
 	return append(append(output, text[start:]...), '"')
 }
 
-// AppendText appends the text format of d. It stops once output exceeds twice query.MaxValueBytes, which a short document
-// with numbers such as 1e100000 can cause.
-func (d Document) AppendText(output []byte) []byte { return d.appendIndented(output, -1) }
+// AppendText appends the text format of d. It serves a scalar or a document without numbers, because a short array of
+// numbers such as 1e100000 has a very long text.
+func (d Document) AppendText(output []byte) []byte {
+	return d.appendIndented(output, -1, func(output []byte) bool { return len(output) <= 2*query.MaxValueBytes })
+}
 
-// AppendPretty is AppendText in the format of jsonb_pretty.
-func (d Document) AppendPretty(output []byte) []byte { return d.appendIndented(output, 0) }
+// AppendCheckedText appends the text format of d, or with isPretty that of jsonb_pretty, until check fails.
+func (d Document) AppendCheckedText(output []byte, isPretty bool, check func(output []byte) error) (_ []byte, err error) {
+	level := -1
+	if isPretty {
+		level = 0
+	}
+	continues := func(output []byte) bool {
+		if err == nil {
+			err = check(output)
+		}
+		return err == nil
+	}
+	output = d.appendIndented(output, level, continues)
+	continues(output)
+	return output, err
+}
 
-// appendIndented writes one line if level is negative.
-func (d Document) appendIndented(output []byte, level int) []byte {
+// appendIndented writes one line if level is negative. It calls continues before each element.
+func (d Document) appendIndented(output []byte, level int, continues func(output []byte) bool) []byte {
 	kind := d.Kind()
 	switch kind {
 	case KindString:
@@ -51,7 +67,7 @@ func (d Document) appendIndented(output []byte, level int) []byte {
 	output = append(output, brackets[0])
 	for child := range d.IterateElements() {
 		switch {
-		case len(output) > 2*query.MaxValueBytes:
+		case !continues(output):
 			return output
 		case kind == KindObject && index%2 == 1:
 			output = append(output, ": "...)
@@ -62,7 +78,7 @@ func (d Document) appendIndented(output []byte, level int) []byte {
 		default:
 			output = appendLineBreak(append(output, ','), childLevel)
 		}
-		output, index = child.appendIndented(output, childLevel), index+1
+		output, index = child.appendIndented(output, childLevel, continues), index+1
 	}
 	return append(appendLineBreak(output, level), brackets[1])
 }

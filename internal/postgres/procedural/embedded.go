@@ -52,6 +52,7 @@ func callEmbeddedRoutine(c *builtin.Call, arguments []query.Value) (query.Value,
 	}
 	defer h.runner.Reset()
 	h.environment = builtin.Environment{Session: h, Memory: c.Memory}
+	h.environment.ReserveOutput = c.ReserveOutput
 	h.environment.Settings, h.environment.TransactionTime, h.environment.StatementTime = c.Settings, c.TransactionTime, c.StatementTime
 	packed, err := h.runner.CallNested(h.routine, arguments[1:])
 	if failure, _ := errors.AsType[*query.Error](err); failure != nil && (failure.Code == sqlstate.UndefinedTable || failure.Code == sqlstate.UndefinedObject) {

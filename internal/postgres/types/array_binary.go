@@ -50,7 +50,7 @@ func appendBinaryValue(c *Context, t *Type, output []byte, value Value) (_ []byt
 		output, err = t.AppendBinary(c, output, value)
 		binary.BigEndian.PutUint32(output[start-4:], uint32(len(output)-start))
 	}
-	return output, cmp.Or(err, checkOutputSize(output))
+	return output, cmp.Or(err, c.CheckOutput(output))
 }
 
 // checkBinaryOID compares only the OIDs of built-in types, because the others differ between databases.

@@ -95,7 +95,7 @@ func appendArrayText(c *Context, t *Type, output []byte, value Value) (_ []byte,
 		if text := output[start:]; len(text) == 0 || bytes.EqualFold(text, []byte("NULL")) || bytes.ContainsAny(text, "\"\\{}, \t\n\r\v\f") {
 			output = quoteTail(output, start, false)
 		}
-		if err := checkOutputSize(output); err != nil {
+		if err := c.CheckOutput(output); err != nil {
 			return output, err
 		}
 	}

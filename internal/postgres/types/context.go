@@ -57,6 +57,8 @@ type Context struct {
 	Catalog Catalog
 	// CheckDomain fails if value violates a constraint of a domain. It is nil outside of a statement.
 	CheckDomain func(domain OID, value Value) error
+	// ReserveOutput, if set, charges a format that has grown to byteCount bytes to a memory budget.
+	ReserveOutput func(byteCount int) error
 }
 
 // ConvertToDomain applies the modifier and the constraints of t to value, which may be NULL, if t is a domain.

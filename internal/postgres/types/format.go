@@ -138,10 +138,15 @@ func CheckSize(byteCount int) error {
 	return nil
 }
 
-// checkOutputSize bounds a format that can be far larger than its value, such as that of nested records.
-func checkOutputSize(output []byte) error {
-	if len(output) > 2*query.MaxValueBytes {
+// CheckOutput follows each element of a format that can be far larger than its value, such as that of nested records.
+func (c *Context) CheckOutput(output []byte) error {
+	const maxUnreservedBytes = 1 << 20
+	switch {
+	case len(output) <= maxUnreservedBytes:
+	case len(output) > 2*query.MaxValueBytes:
 		return CheckSize(len(output))
+	case c != nil && c.ReserveOutput != nil:
+		return c.ReserveOutput(len(output))
 	}
 	return nil
 }

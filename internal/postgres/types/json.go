@@ -42,9 +42,8 @@ func parseJSONBText(_ *Context, _ *Type, input []byte) (Value, error) {
 	return query.NewTextBytes(document), cmp.Or(err, CheckSize(len(document)))
 }
 
-func appendJSONBText(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
-	output = jsonb.Document(value.Bytes()).AppendText(output)
-	return output, checkOutputSize(output)
+func appendJSONBText(c *Context, _ *Type, output []byte, value Value) ([]byte, error) {
+	return jsonb.Document(value.Bytes()).AppendCheckedText(output, false, c.CheckOutput)
 }
 
 // A jsonpath is stored as the text of its input, because PostgreSQL's format omits parentheses that matter.
@@ -66,11 +65,11 @@ func parseJSONPathText(_ *Context, _ *Type, input []byte) (Value, error) {
 	return query.NewTextBytes(input), err
 }
 
-func appendJSONPathText(_ *Context, _ *Type, output []byte, value Value) ([]byte, error) {
+func appendJSONPathText(c *Context, _ *Type, output []byte, value Value) ([]byte, error) {
 	path, err := jsonpath.Parse(string(value.Bytes()))
 	if err != nil {
 		return output, err
 	}
 	output = path.AppendText(output)
-	return output, checkOutputSize(output)
+	return output, c.CheckOutput(output)
 }

@@ -141,7 +141,7 @@ func appendMultirangeText(c *Context, t *Type, output []byte, value Value) (_ []
 			output = append(output, ',')
 		}
 		if output, err = appendRangeText(c, t.Range, output, element); err == nil {
-			err = checkOutputSize(output)
+			err = c.CheckOutput(output)
 		}
 		if err != nil {
 			return output, err

@@ -163,7 +163,7 @@ func appendRecordText(c *Context, _ *Type, output []byte, value Value) ([]byte, 
 		if text := output[start:]; len(text) == 0 || bytes.ContainsAny(text, "\"\\(), \t\n\r\v\f") {
 			output = quoteTail(output, start, true)
 		}
-		if err := checkOutputSize(output); err != nil {
+		if err := c.CheckOutput(output); err != nil {
 			return output, err
 		}
 	}

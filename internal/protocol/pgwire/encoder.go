@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/postgres/types"
 	"quorate/internal/protocol/pgwire/command"
 	"quorate/internal/protocol/pgwire/wire"
@@ -21,6 +22,20 @@ type resultEncoder struct {
 	// typedFields serves a statement that is not translated, and translatedRows any other.
 	typedFields []typedField
 	translatedRows
+	// formats holds the settings of the statement. rowMemory covers a large row until it is sent.
+	formats   types.Context
+	rowMemory memory.Reservation
+	// reserveOutput is reserveRow, which would otherwise be allocated for each row.
+	reserveOutput func(byteCount int) error
+}
+
+// reserveRow implements types.Context.ReserveOutput. A buffer that grows exists twice for a moment.
+func (e *resultEncoder) reserveRow(byteCount int) error {
+	const copyCount = 2
+	if !e.rowMemory.RaiseTo(copyCount * int64(byteCount)) {
+		return query.NewError(query.ClassOverloaded, "%v", memory.ErrExhausted)
+	}
+	return nil
 }
 
 // typedField is the encoding of one result column.
@@ -115,10 +130,16 @@ func appendRowDescription(buffer []byte, columns []query.Column, formats wire.Fo
 
 // WriteRow implements clientsession.RowWriter.
 func (e *resultEncoder) WriteRow(row []query.Value) error {
-	if err := e.appendRow(row); err != nil {
-		return err
+	if e.reserveOutput == nil {
+		e.reserveOutput = e.reserveRow
 	}
-	return e.output.flushIfFull()
+	e.formats.ReserveOutput = e.reserveOutput
+	err := e.appendRow(row)
+	if e.formats.ReserveOutput = nil; err == nil {
+		err = e.output.flushIfFull()
+	}
+	e.rowMemory.Resize(0)
+	return err
 }
 
 // appendRow appends one message, or nothing if it fails.
@@ -136,7 +157,8 @@ func (e *resultEncoder) appendRow(row []query.Value) (err error) {
 }
 
 func (e *resultEncoder) appendTypedRow(buffer []byte, row []query.Value) ([]byte, error) {
-	start, formats := len(buffer), e.run.settings.GetFormats()
+	start, formats := len(buffer), &e.formats
+	formats.Settings = e.run.settings.GetFormats().Settings
 	buffer = binary.BigEndian.AppendUint16(wire.BeginMessage(buffer, 'D'), uint16(len(e.typedFields)))
 	for index, field := range e.typedFields {
 		buffer = binary.BigEndian.AppendUint32(buffer, math.MaxUint32)

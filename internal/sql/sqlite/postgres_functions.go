@@ -26,6 +26,8 @@ const codePostgresFunction = 127<<8 | 1
 // postgresState is what the calls of package builtin keep in one Conn.
 type postgresState struct {
 	call builtin.Call
+	// chargeOutput is the method of call, which would otherwise be allocated for each statement.
+	chargeOutput func(byteCount int) error
 	// defaultEnvironment serves statements without a session, such as those that build an index.
 	defaultEnvironment builtin.Environment
 	arguments          []query.Value
@@ -69,7 +71,7 @@ func (c *Conn) SetEnvironment(environment *builtin.Environment) {
 	if environment == nil {
 		environment = &c.functions.postgres.defaultEnvironment
 	}
-	environment.Memory = &c.memory
+	environment.Memory, environment.ReserveOutput = &c.memory, c.functions.postgres.chargeOutput
 	c.functions.postgres.isFailurePending = false
 	c.functions.postgres.call.StartStatement(environment)
 }
@@ -77,6 +79,7 @@ func (c *Conn) SetEnvironment(environment *builtin.Environment) {
 // registerPostgresFunctions makes package builtin available to SQL.
 func (c *Conn) registerPostgresFunctions() (code int32) {
 	const flagInnocuous, flagDeterministic, anyArgumentCount = 0x200000, 0x800, -1
+	c.functions.postgres.chargeOutput = c.functions.postgres.call.ChargeOutput
 	c.SetEnvironment(nil)
 	c.functions.postgres.call.FillRandom, c.functions.postgres.call.Sleep = c.config.Host.FillRandom, c.sleep
 	c.functions.postgres.call.Poll, c.functions.postgres.call.MeasureTree = c.pollFromFunction, c.measureTree
@@ -192,7 +195,7 @@ func (c *Conn) callPostgresScalar(context, userData, argumentCount, addresses in
 	}
 	result, err := state.call.DispatchScalar(arguments)
 	c.setPostgresResult(context, result, err)
-	state.call.Release()
+	state.call.EndScalar()
 }
 
 func (c *Conn) setPostgresResult(context int32, result query.Value, err error) {

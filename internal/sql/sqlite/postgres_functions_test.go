@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/platform/memory"
 	"quorate/internal/postgres/builtin"
+	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
 
@@ -117,6 +118,24 @@ func TestFailureAtAnyMemoryLimitReleasesAllReservations(t *testing.T) {
 		}
 		if extraBytes == 256<<10 {
 			t.Errorf("%.100s did not reach the smallest budget", sql)
+		}
+	}
+}
+
+// The text of these short values has 131 MB. A failure must come from the budget, before the limit on the size of a value.
+func TestFormatsAreChargedWhileTheyGrow(t *testing.T) {
+	parse := func(text string, target *types.Type) string {
+		return builtin.CastThroughText.FormatCall([]string{"'" + text + "'", fmt.Sprint(target.OID)}, []*types.Type{types.Text, types.ObjectID})
+	}
+	format := func(value string, source *types.Type) string {
+		return builtin.CastThroughText.FormatCall([]string{value, fmt.Sprint(types.Text.OID)}, []*types.Type{source, types.ObjectID})
+	}
+	numbers := strings.Repeat("1e131071,", 1100) + "1"
+	document := parse("["+numbers+"]", types.JSONB)
+	for _, sql := range []string{format(parse("{"+numbers+"}", types.Numeric.Array), types.Numeric.Array), format(document, types.JSONB), formatCall("jsonb_pretty", document)} {
+		conn := openConnWithBudget(t, 8<<20)
+		if !runWithinBudget(t, conn, "SELECT "+sql) || !conn.HasExhaustedMemory() {
+			t.Errorf("%.40s did not fail at the memory limit", sql)
 		}
 	}
 }
