@@ -1,11 +1,12 @@
 -- Lists the functions, operators and casts of extensions for extensions.tsv, in the format of signatures.tsv. A name has the prefix
 -- "EXTENSION.". The objects get fixed OIDs, which schemas store, so an extension can only be appended. Those of the types are in package types.
 BEGIN;
-CREATE TEMPORARY TABLE extensions AS SELECT * FROM unnest('{citext,hstore,pg_trgm,fuzzystrmatch,btree_gin,btree_gist,unaccent}'::text[]) WITH ORDINALITY e (name, position);
+CREATE TEMPORARY TABLE extensions AS SELECT * FROM unnest('{citext,hstore,pg_trgm,fuzzystrmatch,btree_gin,btree_gist,unaccent,ltree}'::text[]) WITH ORDINALITY e (name, position);
 SELECT format('CREATE EXTENSION %I', name) FROM extensions ORDER BY position \gexec
 CREATE TEMPORARY TABLE fixed_types AS
   SELECT oid, oid AS fixed FROM pg_type WHERE oid < 10000
-  UNION ALL VALUES (0, 0), ('citext'::regtype::oid, 15010), ('citext[]'::regtype, 15011), ('hstore'::regtype, 15012), ('hstore[]'::regtype, 15013);
+  UNION ALL VALUES (0, 0), ('citext'::regtype::oid, 15010), ('citext[]'::regtype, 15011), ('hstore'::regtype, 15012), ('hstore[]'::regtype, 15013),
+    ('ltree'::regtype, 15014), ('ltree[]'::regtype, 15015), ('lquery'::regtype, 15016), ('lquery[]'::regtype, 15017);
 CREATE FUNCTION pg_temp.fix_type(oid) RETURNS oid LANGUAGE sql RETURN (SELECT fixed FROM fixed_types WHERE oid = $1);
 CREATE TEMPORARY TABLE members AS
   SELECT objid AS oid, name || '.' AS prefix, 15099 + row_number() OVER (ORDER BY position, objid) AS fixed

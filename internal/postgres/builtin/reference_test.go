@@ -40,7 +40,7 @@ func newReference(t *testing.T) *reference {
 	require.LongRun(t)
 	r := &reference{connection: differential.ConnectToNewDatabase(t, differential.GetReferenceURL(t)), call: &Call{Environment: &Environment{}}}
 	require.NoError(t, r.connection.Exec(t.Context(), `CREATE EXTENSION "uuid-ossp"; CREATE EXTENSION pgcrypto; CREATE EXTENSION citext; `+
-		`CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch; CREATE EXTENSION unaccent`).Close())
+		`CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch; CREATE EXTENSION unaccent; CREATE EXTENSION ltree`).Close())
 	t.Cleanup(func() { t.Logf("%d comparisons, of which %d were refused", r.comparisonCount, r.refusalCount) })
 	return r
 }
@@ -105,7 +105,7 @@ func (r *reference) formatValue(valueType *types.Type, value Value) ([]byte, err
 
 func TestFormatsMatchPostgreSQL(t *testing.T) {
 	r := newReference(t)
-	for _, valueType := range slices.Concat(types.ListBuiltin(), []*types.Type{types.Citext, types.Hstore}) {
+	for _, valueType := range slices.Concat(types.ListBuiltin(), []*types.Type{types.Citext, types.Hstore, types.Ltree, types.Lquery}) {
 		inputs := getSamples(valueType)
 		for round := range uint32(min(len(inputs), 3)) {
 			r.startCase(t, valueType.OID<<8|round)

@@ -50,6 +50,9 @@ var samples = map[string]string{
 	"nummultirange":  "{}|{[1,5)}|{[1,2],(2,3),(3,4]}|{(,1),(1,2.5],[10,)}|{[5,5]}|{(,)}|{[1.0,2],[1,2.00]}",
 	"_int4range":     `{}|{"[1,3)","[2,5)",empty,"[7,8]"}|{NULL}|{{empty}}`,
 	"citext":         "|a|A|abc|ABC|aBc |[|_|Hello World|héllo|É|%B%|L+|(B)|.",
+	"ltree":          "|a|A|a.b|a.b.c|a-b|a_b.c|b_a|ab.c|b.a.b.a|a..b|a b|.a|é",
+	"lquery":         "*|a|a.*|*.b.*|*{1}.b|a@.*{0,1}|!a.*|a*.c|a_b%.*|*.b{1,}.*|!b{,2}|a{2}|*{2,1}|a{|a.|!*",
+	"xml":            `|a|<a/>|<a b="1">c</a><d/>|<a>|</a>|a &amp; b|a & b|<?xml version="1.1"?><a/>|<a b="1" b="2"/>|<!-- c --><?p q?>|<a b=1/>`,
 	"hstore":         `|a=>1|a=>2, b=>NULL| "a" => "NULL" , ab=>"q\"\\",|b=>x,a=>1,b=>y|""=>""|a\ b=>c\,d|a=>|a=1|=>1|a=>1 b=>2|a=>,|"a=>1|a=>=1|a=>1,,b=>2|a=>nu\ll|b=>null,c=>0`,
 	"jsonpath": `$|strict $.a|lax $."b"[last]|$.* ? (@ > 1 && !(@ == "a"))|$.**{1 to last}|(1 + 2) * -$[0 to 1, 3]|$.a.type()|$a|1.e1|.5|0x1F|1.a|00|"\u0041\x42\n"|$ /* c */ .a|` +
 		`$ like_regex "a" flag "qi"|$ like_regex "(" |$ starts with "a"|(($ == 1)) is unknown|exists($.a)|@|last|$.decimal(5, -1)|$.|$ ? (1)|$[|1 == 1 == 1|$.a b|`,

@@ -261,6 +261,8 @@ func (t *table) implementAll() {
 	t.addRangeFunctions()
 	t.addHstoreFunctions()
 	t.addCitextFunctions()
+	t.addLtreeFunctions()
+	t.addScalar("xml(text)", func(c *Call, a []Value) (Value, error) { return types.XML.ParseText(&c.Context, a[0].Bytes()) })
 	t.addSimilarityFunctions()
 	t.classifyMemoryUse()
 }

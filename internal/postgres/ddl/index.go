@@ -126,7 +126,7 @@ func checkOrdering(dataType *types.Type, method string) {
 	for _, field := range element.Fields {
 		checkOrdering(field.Type, method)
 	}
-	isOrdered := element.Kind == types.KindEnum || element.Kind == types.KindComposite || element.Category == types.CategoryString || element == types.CIDR || element.GetSubtype() != nil || element.IsObjectReference() ||
+	isOrdered := element.Kind == types.KindEnum || element.Kind == types.KindComposite || element.Category == types.CategoryString || element == types.CIDR || element == types.Ltree || element.GetSubtype() != nil || element.IsObjectReference() ||
 		slices.ContainsFunc(builtin.FindOperators("<"), func(operator *builtin.Operator) bool { return operator.Left == element })
 	if !isOrdered && (hasStorage(method) || element == types.JSON) {
 		checkError(query.NewSQLError(sqlstate.UndefinedObject, `data type %s has no default operator class for access method "%s"`, dataType, method).

@@ -199,7 +199,7 @@ func (p *printer) formatConstraint(table *catalog.Relation, constraint *catalog.
 
 // extensionsByClass holds the extension of each operator class that is not built in, and not the default of its type.
 var extensionsByClass = map[string]string{
-	"gin_trgm_ops": "pg_trgm", "gist_trgm_ops": "pg_trgm", "citext_pattern_ops": "citext", "gin_hstore_ops": "hstore", "gist_hstore_ops": "hstore",
+	"gist_ltree_ops": "ltree", "gin_trgm_ops": "pg_trgm", "gist_trgm_ops": "pg_trgm", "citext_pattern_ops": "citext", "gin_hstore_ops": "hstore", "gist_hstore_ops": "hstore",
 }
 
 func (p *printer) formatOperatorClass(name string) string {

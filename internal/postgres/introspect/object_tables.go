@@ -206,10 +206,13 @@ func addTypes(b *builder) {
 			} else {
 				b.addType(dataType, header.Schema, enumFunctions)
 			}
-		} else if dataType = types.FindExtensionType(header.Name); dataType != nil && getClass(object) == extensionClass {
-			b.addType(dataType, header.Schema, textFunctions)
-			b.setColumns("typcollation", dataType.CollationOID)
 		} else {
+			if getClass(object) == extensionClass {
+				for _, member := range types.ListExtensionTypes(header.Name) {
+					b.addType(member, header.Schema, selectValue(member.Element != nil, arrayFunctions, textFunctions))
+					b.setColumns("typcollation", member.CollationOID, "typowner", header.GetOwner())
+				}
+			}
 			continue
 		}
 		if b.setColumns("typowner", header.GetOwner()); dataType.Kind != types.KindComposite {

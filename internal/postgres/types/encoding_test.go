@@ -81,6 +81,7 @@ func listStoredEncodings() []encodingTest {
 		{FindByName("numrange"), "empty", "text \x01\x00"},
 		{FindByName("nummultirange"), "{(,0]}", "text \x03\x01\x02\x02\x03\x0e\x01\x01\x0a\x02\x01\x00\x00\x01\x02\x03\x01[\x01\x02"},
 		{Citext.Array, "{A}", "text \x06\x01\x02\x02\x03\x01A"},
+		{Ltree, "a.b", "text a\x01b"},
 		{Hstore, `"a"=>"1", "b"=>NULL`, "text \x07\x0b\x02\x01a\x02\x011\x02\x01b\x01\x00"},
 		{Money, "-$1,234.50", "integer -123450"},
 		{MACAddress, "08:00:2b:01:02:03", "blob \x08\x00\x2b\x01\x02\x03"},

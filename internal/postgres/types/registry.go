@@ -83,6 +83,7 @@ func implementTypes() {
 	implement(timeCodec, query.KindInteger, CollationBinary, Time, Timetz)
 	implement(timestampCodec, query.KindInteger, CollationBinary, Timestamp, Timestamptz)
 	implement(intervalCodec, query.KindText, CollationInterval, Interval)
+	implement(xmlCodec, query.KindText, CollationBinary, XML)
 	implement(jsonCodec, query.KindText, CollationBinary, JSON)
 	implement(jsonbCodec, query.KindText, CollationJSONB, JSONB)
 	implement(jsonpathCodec, query.KindText, CollationBinary, JSONPath)

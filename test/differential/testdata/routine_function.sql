@@ -167,7 +167,7 @@ DO $$ BEGIN ALTER TABLE moods ADD note text; UPDATE moods SET note = 'n' WHERE i
 COMMIT;
 SELECT *, to_regclass('undone') FROM moods ORDER BY id;
 -- refused
-DO $$ BEGIN PERFORM 'a'::xml; EXCEPTION WHEN OTHERS THEN NULL; END $$;
+DO $$ BEGIN PERFORM '(1,2)'::point; EXCEPTION WHEN OTHERS THEN NULL; END $$;
 CREATE FUNCTION test_logic(a boolean, b boolean, x numeric) RETURNS boolean[] LANGUAGE plpgsql AS $$
 DECLARE p boolean := a AND b; q boolean := a OR b; r boolean := NOT a; s boolean := a IS NOT FALSE; t boolean := b IS TRUE; u boolean := x IS DISTINCT FROM 1.0;
   v boolean := coalesce(a, b); w boolean := x <> 0 AND 1 / x > 0; y boolean := x IS NULL; z boolean := a IS FALSE;
