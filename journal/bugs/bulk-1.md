@@ -1,9 +1,9 @@
-# bulk-1: a large COPY in a transaction does not lock the parents of its rows
+# bulk-1: a large COPY did not lock the parents of its rows
 
-Status: open
+Status: closed
 
-- **Finder:** a model's review of [loads](../decisions/bulk-work.md).
-- **Symptom:** after a `COPY` of over 4 MiB in an open transaction, another connection can delete a parent row. PostgreSQL makes the `DELETE` wait. Here it succeeds, and the `COMMIT` fails with 40001. No row loses its parent.
-- **Cause:** the table takes over finished pages, so no row passes through the hook that takes key-share locks. The foreign keys are checked again at the commit.
-- **Rejected (not attempted):** a lock for each parent row, whose memory grows with the load. One shared lock on each parent table would bound it, and would block the deletion of other parents.
-- **Test:** `TestKnownBugLargeCopyInATransactionDoesNotLockItsParents` (internal/protocol/pgwire) is an expected failure.
+- **Finder:** a model's review of [loads](../decisions/bulk-work.md), and the model that wrote the fix.
+- **Symptom:** after a `COPY` of over 4 MiB into an empty table in an open transaction, another connection could delete a parent row, and the `COMMIT` failed with 40001. The other order was worse, and the review had missed it: a `COPY` did not wait for an open deletion of a parent, both committed, and 3,000 rows had no parent.
+- **Cause:** the table takes over finished pages, so no row passed through the hook that takes key-share locks. A commit at read committed applies its rows without checking foreign keys.
+- **Fix:** the statement reads the distinct values of each foreign key and locks them. Beyond half of the limit on locks, it locks the parent table against writes.
+- **Tests:** `TestLargeCopyInATransactionLocksItsParents`, `TestLargeCopyWaitsForTheDeletionOfAParent`.

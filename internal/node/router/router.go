@@ -179,7 +179,7 @@ func (r *Router) applyStatementTimeout(ctx context.Context, request *query.Reque
 // a later attempt succeeds, the outcome stays unknown.
 func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 	var unknownOutcome error
-	unknownCount := 0
+	unknownCount, restartCount := 0, 0
 	shouldRetry := func(err error) bool {
 		return isUnavailable(err) || query.GetClass(err) == query.ClassOutcomeUnknown && r.origin == nil && unknownCount < MaxUnknownOutcomeCount
 	}
@@ -188,6 +188,8 @@ func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 		isRetryable, err := run(state, leader)
 		if err != nil && r.hasMadeProgress(ctx, startTime) {
 			unknownCount = 0
+		} else if isRetryable && shouldRetry(err) && timeutil.ReadMonotonicClock()-startTime >= progressElectionTimeouts*r.ElectionTimeout {
+			restartCount++
 		}
 		if err != nil && isRetryable && query.GetClass(err) == query.ClassOutcomeUnknown {
 			if unknownOutcome == nil || !query.IsLateRetry(err) { // That refusal would say that no attempt has run.
@@ -198,9 +200,9 @@ func (r *Router) routeIdempotent(ctx context.Context, run attempt) error {
 		return isRetryable, err
 	})
 	if err != nil && unknownOutcome != nil {
-		return unknownOutcome
+		err = unknownOutcome
 	}
-	return err
+	return explainRestarts(err, restartCount)
 }
 
 // findLeader returns the client of a remote leader, or nil if this node leads.

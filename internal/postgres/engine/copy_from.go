@@ -154,7 +154,7 @@ func (e *Executor) insertCopiedRows(source *copySource, columns []*catalog.Colum
 	}
 	e.Violations.startWrite(len(listOwnKeys(table)) > 0)
 	if rowCount, err = e.connection.RunStep(sql, nil, nil); err != nil {
-		return 0, e.explainError(err)
+		return 0, source.locateError(e.explainError(err))
 	}
 	return rowCount, e.checkImmediateKeys()
 }

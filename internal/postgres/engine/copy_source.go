@@ -94,6 +94,17 @@ func (s *copySource) describeLine() string {
 	return fmt.Sprintf("COPY %s, line %d", s.table.Name, s.lineNumber)
 }
 
+// locateError names the line in the failure of an expression, such as that of an index or a default.
+func (s *copySource) locateError(err error) error {
+	failure, found := errors.AsType[*query.Error](err)
+	if !found || failure.Class != query.ClassSQL || failure.Context != "" {
+		return err
+	}
+	located := *failure
+	located.Context = s.describeLine()
+	return &located
+}
+
 // addContext names the line, and quotes it unless suffix is set.
 func (s *copySource) addContext(err error, suffix string) error {
 	failure, found := errors.AsType[*query.Error](err)

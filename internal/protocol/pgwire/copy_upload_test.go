@@ -156,6 +156,24 @@ func TestLargeBinaryCopyReturnsWhatWasCopiedOut(t *testing.T) {
 	}
 }
 
+func TestLargeCopyNamesTheLineAtWhichAnIndexExpressionFails(t *testing.T) {
+	client := connectClient(t, startPostgresDatabase(t, newTestNode(t)))
+	executeSQL(t, client, "CREATE TABLE t (id int PRIMARY KEY, kind text, amount numeric, note text); CREATE INDEX ON t ((1 / (id - 10000)))")
+	_, err := copyRows(t, client, formatUploadRows(nil))
+	if failure, found := errors.AsType[*pgconn.PgError](err); !found || failure.Code+" "+failure.Where != "22012 COPY t, line 5001" {
+		t.Errorf("error = %#v, expected 22012 at line 5001", err)
+	}
+}
+
+// The statement needs milliseconds in linear time, and 400 million steps in quadratic time.
+func TestKnownBugEachParentOfADeferredViolationScansTheChildren(t *testing.T) {
+	client := connectClient(t, startPostgresDatabase(t, newTestNode(t)))
+	executeSQL(t, client, "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (parent int REFERENCES p DEFERRABLE INITIALLY DEFERRED)")
+	executeSQL(t, client, "BEGIN; INSERT INTO c SELECT generate_series(1, 20000); SET LOCAL statement_timeout = '500ms'")
+	_, err := client.Exec(t.Context(), "INSERT INTO p SELECT generate_series(1, 20000)")
+	require.KnownBug(t, "bulk-3", err)
+}
+
 const copyParentSchema = `CREATE TABLE p (kind text PRIMARY KEY); INSERT INTO p VALUES ('fuel'), ('toll'), ('unused');
 	CREATE TABLE t (id int PRIMARY KEY, kind text REFERENCES p, amount numeric, note text); SET lock_timeout = '20ms'`
 

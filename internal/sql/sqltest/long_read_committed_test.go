@@ -196,6 +196,31 @@ func TestLargeStatementInATransactionLocksOnlyItsRows(t *testing.T) {
 		"DELETE FROM item WHERE id = 109999", "INSERT INTO item VALUES (-109998, 0)"), "[false false true true true]")
 }
 
+// Each attempt finds a new row that another transaction has locked, as with traffic that updates the rows that it inserts.
+func TestLargeStatementThatKeepsMeetingNewRowsLocksItsTableAndEnds(t *testing.T) {
+	t.Parallel()
+	const rowCount, attemptCount = 17000, 3
+	run, transaction := newShop(t, "CREATE TABLE item (id integer PRIMARY KEY, n integer)", fmt.Sprintf("INSERT INTO item SELECT generate_series(1, %d), 0", rowCount))
+	lockNewRow := func(id int) *testTransaction {
+		holder := new(run.node.beginReadCommitted())
+		run.mustRun(nil, fmt.Sprintf("INSERT INTO item VALUES (%d, 0)", id))
+		run.mustRun(holder, fmt.Sprintf("UPDATE item SET n = 10 WHERE id = %d", id))
+		return holder
+	}
+	holder := lockNewRow(-1)
+	_, getResult := run.node.startCall(func() string { return run.runStatement(transaction, "UPDATE item SET n = n + 1") })
+	for count := 1; count <= attemptCount; count++ {
+		next := lockNewRow(-1 - count)
+		holder.mustCommit()
+		require.WaitUntil(t, time.Minute, "the next attempt", func() bool { return run.node.Database.RowLocks.CountWaiters() == 1 })
+		holder = next
+	}
+	holder.mustCommit()
+	requireEqual(t, getResult(), formatOutcome("", rowCount+attemptCount+1, nil))
+	run.requireValue(transaction, "SELECT sum(n) FROM item", rowCount+11*(attemptCount+1))
+	requireEqual(t, run.listWaits(transaction, "INSERT INTO item VALUES (0, 0)"), "[true]")
+}
+
 func TestViolationWaitsForTheRemovalOfItsCause(t *testing.T) {
 	t.Parallel()
 	success := formatOutcome("", 1, nil)

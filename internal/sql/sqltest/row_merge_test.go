@@ -1,11 +1,13 @@
 package sqltest
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"quorate/api"
+	"quorate/internal/harness/require"
 	"quorate/internal/query"
 )
 
@@ -95,6 +97,52 @@ func TestSecondAttemptOfALongWriteBlocksOnlyItsOwnRows(t *testing.T) {
 	requireContains(t, getInsertResult(), "FOREIGN KEY constraint failed")
 	requireEqual(t, node.querySQL("SELECT count(*), min(id) FROM event", "PRAGMA foreign_key_check"), "2002,4000 | ")
 	node.requireIntegrity()
+}
+
+func TestKnownBugThirdAttemptOfALongWriteLocksItsTables(t *testing.T) {
+	node := newJobNode(t, mergeSchema)
+	var violation error
+	var getInsertResult func() string
+	attempts := []func(){
+		func() { node.mustExecute("INSERT INTO note VALUES (3001, 2)") },
+		func() {
+			node.mustExecute("UPDATE event SET time = 5 WHERE id = 5001; INSERT INTO note VALUES (5001, 2)", newEventSQL)
+		},
+		func() {
+			command := newCommand(newRequest(true, "INSERT INTO event VALUES (7001, 1, 7001, 'unrelated', '')"))
+			getInsertResult = node.submitCommand(t.Context(), command)
+			if node.mustExecute("SELECT 1"); node.querySQL("SELECT count(*) FROM event WHERE id = 7001") == "0" {
+				violation = errors.New("an insert of another row waits for the long write")
+			}
+		},
+	}
+	var runAttempt func(api.Job)
+	runAttempt = func(api.Job) {
+		attempts[0]()
+		if attempts = attempts[1:]; len(attempts) > 0 {
+			node.runAtPhase("executing", runAttempt)
+		}
+	}
+	node.runAtPhase("executing", runAttempt)
+	requireContains(t, node.executeAtomic("DELETE FROM event WHERE time < 4000", "SELECT 1"), "changed 4000")
+	requireEqual(t, len(attempts), 0)
+	requireContains(t, getInsertResult(), "changed 1")
+	require.KnownBug(t, "bulk-4", violation)
+}
+
+func TestKnownBugLongWriteStartsAgainAfterALeaderChange(t *testing.T) {
+	node, request := newJobNode(t, mergeSchema), newRequest(true, "UPDATE event SET time = -time")
+	request.IdempotencyKey = "key"
+	_, finish := node.pauseAtPhase("staging", request)
+	node.restartWriter()
+	finish()
+	requireContains(t, node.executeRequest(request), "changed 6000")
+	requireEqual(t, node.querySQL("SELECT max(time) FROM event"), "-1")
+	var violation error
+	if runCount := node.countPhase("executing"); runCount != 1 {
+		violation = fmt.Errorf("the statement has run %d times", runCount)
+	}
+	require.KnownBug(t, "bulk-2", violation)
 }
 
 func TestLongWriteInAPostgresDatabaseFollowsItsIsolationLevel(t *testing.T) {
