@@ -37,10 +37,10 @@ type Manager struct {
 	ReadClusterTime func(context.Context) (time.Time, error)
 	// CanResumeBuilds reports whether every later leader keeps the logs of index builds. It must be set before Start.
 	CanResumeBuilds func() bool
-	// The next three fields replace their defaults if they are positive. Only tests set them.
-	MaxDirectPageCount int
-	StagedLease        time.Duration
-	MaxSortBytes       int64
+	// The next four fields replace their defaults if they are positive. Only tests set them.
+	MaxDirectPageCount, MinCachedTreePageCount int
+	StagedLease                                time.Duration
+	MaxSortBytes                               int64
 
 	database                 *database.Database
 	writer                   *writer.Writer
@@ -66,6 +66,8 @@ type epoch struct {
 	erasure      erasureState
 	paused       pausedJobs
 	retentions   retentionStatuses
+	// cachedTrees may be nil. Only steps store another value than nil.
+	cachedTrees atomic.Pointer[cachedTrees]
 }
 
 // NewManager returns the Manager of target, which only Start may start.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -99,7 +100,12 @@ func (m *rowMerge) start() error {
 	if m.raisedKeys = map[string]int64{}; m.sequences != nil {
 		m.recordRaisedKeys(m.sequences.baseRows, m.sequences.finalRows)
 	}
-	return m.followCommand()
+	if err := m.restoreTrees(m.listWrittenRoots()); err != nil {
+		return err
+	}
+	err := m.followCommand()
+	m.trees.initialPageCount = int(m.trees.original.members.Count())
+	return err
 }
 
 // followCommand follows each run of the command or of a part of it.
@@ -113,17 +119,22 @@ func (m *rowMerge) followCommand() error {
 	if err := m.searches.addFetchedPages(m.workspace.base, m.scope.watchedRoots, &m.workspace.recentReads); err != nil {
 		return err
 	}
-	for table := range m.writtenTables {
-		for _, root := range m.schema.rootsByTable[table] {
-			if err := m.trees.addTree(root); err != nil {
-				return err
-			}
+	for _, root := range m.listWrittenRoots() {
+		if err := m.trees.addTree(root); err != nil {
+			return err
 		}
 	}
-	if root := m.schema.sequenceRoot; root != 0 {
-		return m.trees.addTree(root)
-	}
 	return nil
+}
+
+func (m *rowMerge) listWrittenRoots() (roots []uint32) {
+	for table := range m.writtenTables {
+		roots = append(roots, m.schema.rootsByTable[table]...)
+	}
+	if root := m.schema.sequenceRoot; root != 0 && !slices.Contains(roots, root) {
+		roots = append(roots, root)
+	}
+	return roots
 }
 
 func (m *rowMerge) runRounds() (writer.Result, error) {
@@ -262,10 +273,13 @@ func (m *rowMerge) rebase(version *pagestore.Version, written *bitset.BitSet) er
 	return m.trees.rebase(version, written)
 }
 
-func (m *rowMerge) runLastRound(head *writer.Head, round *mergeRound) (writer.Outcome, error) {
-	w := m.workspace
+func (m *rowMerge) runLastRound(head *writer.Head, round *mergeRound) (_ writer.Outcome, err error) {
+	w, cached := m.workspace, m.startCachingTrees(head, round.version)
 	w.head = head
-	defer func() { w.head = nil }()
+	defer func() {
+		w.head = nil
+		m.finishCachingTrees(head, cached, err == nil)
+	}()
 	if err := m.runRound(round); err != nil {
 		return writer.Outcome{}, err
 	}

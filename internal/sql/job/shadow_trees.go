@@ -27,7 +27,10 @@ type shadowTrees struct {
 	// travel as patches, but delay other writes.
 	overwritten      bitset.BitSet
 	overwrittenCount int
-	// parents is valid for the b-tree pages of the copies, and for the overflow pages that locateParents has met.
+	// roots lists the b-trees that addTree has received, and initialPageCount counts their pages before the first rebase.
+	roots            []uint32
+	initialPageCount int
+	// parents holds the pointers of the pages that locateParents has met. Those of the other pages are as in original.
 	parents parentMap
 	// unparsedLeaves holds the changed leaves whose overflow pages are not in parents yet.
 	unparsedLeaves bitset.BitSet
@@ -40,13 +43,23 @@ type shadowTrees struct {
 
 // addTree must precede the first rebase after a change of the b-tree at root.
 func (s *shadowTrees) addTree(root uint32) error {
-	if slices.Contains(s.original.roots, root) {
+	if slices.Contains(s.roots, root) {
 		return nil
 	}
-	if err := s.original.addTree(s.workspace.base, root, &s.parents); err != nil {
-		return err
+	if s.roots = append(s.roots, root); !slices.Contains(s.original.roots, root) {
+		if err := s.original.addTree(s.workspace.base, root); err != nil {
+			return err
+		}
 	}
 	return s.preservePage(root)
+}
+
+// getParent returns the page of a copy that points to child, or 0. It is valid for an overflow page only after locateParents.
+func (s *shadowTrees) getParent(child uint32) uint32 {
+	if parent := s.parents.get(child); parent != 0 || !s.original.members.Test(uint(child)) {
+		return parent
+	}
+	return s.original.parents.get(child)
 }
 
 // preservePage makes the present content of a page independent of the base.
@@ -228,12 +241,12 @@ func (s *shadowTrees) selectMovedPages(changedNumbers []uint32, file *fileformat
 				continue
 			}
 		}
-		for ; isMovable(number) && !s.moved.Test(uint(number)); number = s.parents.get(number) {
+		for ; isMovable(number) && !s.moved.Test(uint(number)); number = s.getParent(number) {
 			if s.overwrittenCount < w.job.manager.getMaxDirectPageCount() && s.original.members.Test(uint(number)) {
 				s.setOverwritten(number, true)
 				break
 			}
-			if s.parents.get(number) == 0 {
+			if s.getParent(number) == 0 {
 				return fmt.Errorf("%w: the changed page %d has no known parent", errUnsupported, number)
 			}
 			s.moved.Set(uint(number))
@@ -264,7 +277,7 @@ func (s *shadowTrees) movePages() error {
 	}
 	var edited bitset.BitSet
 	for _, number := range oldNumbers {
-		if edited.Set(uint(s.parents.get(number))); s.hasPointers.Test(uint(number)) {
+		if edited.Set(uint(s.getParent(number))); s.hasPointers.Test(uint(number)) {
 			edited.Set(uint(number)) // Its children get another parent.
 		}
 	}

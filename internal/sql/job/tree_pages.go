@@ -77,8 +77,7 @@ func (t *treePages) getBuffer(depth int) *fileformat.Page {
 	return t.buffers[depth]
 }
 
-// addTree adds the b-tree at root, and also records its pointers in otherParents.
-func (t *treePages) addTree(file *fileformat.File, root uint32, otherParents *parentMap) error {
+func (t *treePages) addTree(file *fileformat.File, root uint32) error {
 	t.roots = append(t.roots, root)
 	t.members.Set(uint(root))
 	leafDepth := -1
@@ -89,8 +88,7 @@ func (t *treePages) addTree(file *fileformat.File, root uint32, otherParents *pa
 				return nil
 			}
 			t.members.Set(uint(child.Number))
-			t.parents.set(child.Number, number)
-			if otherParents.set(child.Number, number); depth+1 == leafDepth {
+			if t.parents.set(child.Number, number); depth+1 == leafDepth {
 				return nil
 			}
 			return addChildren(child.Number, depth+1)

@@ -36,6 +36,8 @@ type writeAttempt struct {
 	pageWatch  writer.PageWatch
 	keyWatch   rowchange.KeyWatch
 	searches   searchWatch
+	// cachedTrees may be nil.
+	cachedTrees *cachedTrees
 	// sequences is nil if sqlite_sequence is validated and merged by pages, like any other table.
 	sequences *sequenceMerge
 	// isMergingRows is set once pageWatch no longer decides. isReplaying is set while the changes are those of other writes.
@@ -151,7 +153,7 @@ func (a *writeAttempt) run() (result writer.Result, err error) {
 }
 
 func (a *writeAttempt) close() {
-	if a.connection != nil {
+	if a.cachedTrees.release(); a.connection != nil {
 		a.connection.Close()
 	}
 	if a.footprint != a.lockedRows {
@@ -168,7 +170,7 @@ func (a *writeAttempt) startWatching(head *writer.Head) {
 		_, isAnswered, err := writer.NewAnswer(a.command).Find(head)
 		a.isAnswered = isAnswered || err != nil
 	}
-	a.isWatching = true
+	a.isWatching, a.cachedTrees = true, a.epoch.takeCachedTrees(head)
 	head.AddPageWatch(&a.pageWatch)
 	head.AddKeyWatch(&a.keyWatch)
 	a.lockAfterConflict(head)

@@ -81,6 +81,7 @@ func TestLongWritesBesideWritesToTheirTablesEqualPlainSQLite(t *testing.T) {
 			run := startComparison(t, executionMode{usesJobs: true}, openPlainDatabase(t, 0, setup).readFile())
 			t.Log(setup)
 			run.node.Jobs.MaxDirectPageCount = [...]int{1, 24, 1 << 20}[seed%3]
+			run.node.Jobs.MinCachedTreePageCount = int(1 - seed/2%2)
 			for _, write := range runMergedWrites(run.node, seed) {
 				run.compareTransaction(write.statements, write.results, false)
 			}

@@ -99,6 +99,28 @@ func TestSecondAttemptOfALongWriteBlocksOnlyItsOwnRows(t *testing.T) {
 	node.requireIntegrity()
 }
 
+func TestLoopOfLongWritesFollowsTheBTreesOfTheEarlierOnes(t *testing.T) {
+	for _, maxDirectPageCount := range []int{1, 1000} {
+		node, serial := newJobNode(t, mergeSchema), newSerialNode(t, mergeSchema)
+		node.Jobs.MaxDirectPageCount, node.Jobs.MinCachedTreePageCount = maxDirectPageCount, 1
+		for chunk := range 4 {
+			deleteSQL := fmt.Sprintf("DELETE FROM event WHERE id %% 4 = %d AND id < 3000", chunk)
+			_, finish := node.pauseAtPhase("executing", newRequest(true, deleteSQL))
+			for id := range 3 {
+				sql := fmt.Sprintf("INSERT INTO event VALUES (%d, 1, 7000, 'n%[1]d', '')", 7000+1000*chunk+id)
+				requireEqual(t, node.executeAtomic(sql), serial.executeAtomic(sql))
+			}
+			requireEqual(t, finish(), serial.executeAtomic(deleteSQL))
+			for line := range 20 { // Each is short enough for the writer, so the next long write finds the cached b-trees.
+				sql := fmt.Sprintf("INSERT INTO event SELECT value, 1, value, 'n' || value, zeroblob(value %% 9 * 600) FROM generate_series(%d, %[1]d + 3)", 7100+1000*chunk+4*line)
+				requireEqual(t, node.executeAtomic(sql), serial.executeAtomic(sql))
+			}
+		}
+		node.requireIntegrity()
+		requireSameContent(t, node.testNode, serial)
+	}
+}
+
 func TestKnownBugThirdAttemptOfALongWriteLocksItsTables(t *testing.T) {
 	node := newJobNode(t, mergeSchema)
 	var violation error
