@@ -84,15 +84,19 @@ Profiles of 10 million rows of `charges` (930 MB of CSV), with three nodes and t
 ## Review
 
 A second model ran 55 cases of `COPY`, 21 with faults and 19 of index builds, and found no wrong result and no damaged file. It found the slow
-catch-up above, and these, which remain:
+catch-up above, an error without its line, [bulk-1](../bugs/bulk-1.md), and [bulk-3](../bugs/bulk-3.md), which remains.
 
-- [bulk-1](../bugs/bulk-1.md): no locks on parent rows.
-- An error in an index expression during a large `COPY` names no line.
-- A large `COPY` with a deferred foreign key, followed by its parents in the same transaction, took 24 s.
+## A table that has rows and indexes
+
+A `COPY` of a million rows into 2 million with three indexes, two of them random, took 18 to 23 s in three runs, and 16 s in one run of PostgreSQL 18 with two standbys. Both
+had the same three shared cores. SQLite spent 16.8 s inserting, 9.5 s of it in the descents through the indexes.
+
+**Wrong guess: that the evictions from SQLite's 8 MiB cache were the cost.** They were a third of the profile. With 256 MiB they vanished, processor cache misses
+took their place, and the load took 18.4 s. Only sorted insertion removes those. It would leave the 5 s of storing the pages, so about 10 s (an estimate),
+and needs a second path past the row hook for unique values, foreign keys and index builds. bulk-1 shows what such a path can miss. It was not built.
 
 ## Not built
 
-- Merging sorted entries into a table that has rows and indexes. Such a load is a long write, which an election starts again.
 - Sorting a load by its integer key. The rewrite above has the parts.
 - A bottom-up build of an index that an interactive transaction creates: SQLite builds it in the private copy first.
 - The loaders of the application benchmark and of the PostgreSQL baseline still use `INSERT ... SELECT`.

@@ -63,9 +63,21 @@ A large `COPY` needs neither: it stages its rows outside the transaction. 300 MB
 `--memory-mib 512`. The leader's peak was 972 MiB with the mapping resident, and 616 MiB when evicting it every 50 ms. The
 interval is now 10 ms, which was not measured. Those pages are clean, so the kernel can reclaim them.
 
-Beyond 524,288 locks, a statement locks its tables. An `UPDATE` of a million rows in a block thus stopped the inserts into its table for
-10 s, which PostgreSQL does not. A lock of "all existing rows" would avoid that, at one more lock for each update. It is the next step. Separate
-keys for inserts and updates would cost nothing, but a table lock would then need two, and could deadlock with a transaction that holds one.
+Beyond 524,288 locks, a statement used to lock its tables, so an `UPDATE` of a million rows in a block stopped the inserts into its table for 10 s.
+
+| Option | Verdict |
+|---|---|
+| A lock of "all existing rows" | One more lock for each update, and it blocks the rows that the statement has left alone. Not built |
+| A Bloom filter of the keys | At 8,000 inserts a second, one false match in 10,000 fills a pool within minutes. Not built |
+| A sorted array of keys for each statement | A migration of many small statements would need them merged across savepoints. Not built |
+| **A map without pointers, whose entry becomes an ordinary lock when another owner needs its key** | Waits, deadlocks and savepoints are unchanged. About 48 instead of 176 bytes, and no work for the garbage collector |
+
+The limit now follows the memory for requests, at 2.7 million locks for each GiB. The table of recent changes is approximate, and a statement that locks
+thousands of new rows at each attempt would always find one that seems changed. It is therefore exact while such a transaction is open. Traffic that updates its
+new rows at once can still outrun every attempt, so the fourth locks the table.
+
+On three shared cores, a block updated a million rows beside 2,000 inserts and 100 updates of other rows a second, in one run. The statement took 6.4 s and the commit 5.2 s.
+The inserts kept their rate, at a mean latency of 2 to 13 ms in periods of 3 s, against 1.2 to 1.9 ms otherwise.
 
 **The first escalation lost a parent.** A large `DELETE` locked its own table instead of its keys, and an insert into a child table needs neither. It now also
 locks the child tables.
