@@ -63,11 +63,11 @@ var otherStatements = []string{
 
 type shop struct {
 	sqltest.PostgresDatabase
-	t *testing.T
+	t testing.TB
 }
 
-func openShop(t *testing.T, avoidsWriteSets bool) shop {
-	leader := sqltest.OpenLeader(t, pagestoretest.OpenStore(t, pagestore.Options{CacheBytes: 16 << 20}), sqltest.Options{Transactions: transaction.Options{AvoidsWriteSets: avoidsWriteSets}})
+func openShop(t testing.TB, avoidsWriteSets bool) shop {
+	leader := sqltest.OpenLeader(t, pagestoretest.OpenStore(t, pagestore.Options{CacheBytes: 64 << 20}), sqltest.Options{Transactions: transaction.Options{AvoidsWriteSets: avoidsWriteSets}})
 	return shop{leader.CreateDatabase("shop", shopSchema...), t}
 }
 
