@@ -14,7 +14,7 @@ These were compared by reasoning. Only the chosen ones were built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | What does the commit repeat? | The changed rows, with a hash of each old row | The statements: a write that reads unlocked rows would change other rows than it reported |
-| Where do uncommitted rows live? | In private pages, rebuilt from the log on a newer version | In the shared tree with visibility rules: a second storage engine |
+| Where do uncommitted rows live? | In private pages, rebuilt from the log on a newer version. Short transactions now use [write sets](write-sets.md) | In the shared tree with visibility rules: a second storage engine |
 | When does a statement lock? | After it has run, with its result withheld | During it: the wait would occupy a connection, and could not move to a newer version |
 | How does a statement see later commits? | It moves only if a page that it read has changed | Moving before each statement, which is quadratic in every transaction |
 | Busy counters | An increment shares its lock until a later statement depends on it | Locking as PostgreSQL does, which gives its 674 per s below |
@@ -58,22 +58,43 @@ The fault harness checks this level in both kinds of database, and advisory lock
 because the commit compares the old row, so the check also needs the intervals in which committed transactions held their locks. Two clusters
 passed 126 rounds with 62 replacements and about 11,000 commits of each workload. libSQL has no read committed.
 
-53 of PostgreSQL's isolation specifications, those without partitions, `VACUUM`, statistics or mostly serializable sessions, ran on both servers
-through a model-written runner outside this repository, with up to 40 permutations each. It compared results and waits.
+**That harness then found a lost lock.** A leader released the locks of a transaction whose node was cut off, and others changed the row. After the next
+election the transaction resumed, because the new leader had seen no change of that row. A written row would have failed its hash, but a locked one has none.
 
-| Outcome | Specifications |
+| Fix | Verdict |
 |---|---|
-| The same in every permutation | 28 |
-| Their setup uses a feature that is refused | 6 |
-| More waits: a locking clause or a validation against a schema change or table lock | `alter-table-1` to `-3`, `create-trigger` |
-| Fewer waits: a lock mode that only concerns readers, a sequence, a domain or an increment | `deadlock-simple`, `-soft`, `-soft-2`, `sequence-ddl`, `alter-domain-validate`, `eval-plan-qual-resjunk` |
-| `REPEATABLE READ`, which is validated at the commit here | `read-only-anomaly`, `fk-concurrent-pk-upd`, `lock-update-traversal` |
-| A statement that has waited sees a newer row | `lock-committed-update`, `lock-update-delete`, `insert-conflict-do-update-3` |
-| Plans, or the order in which the runner noticed two answers | `merge-join`, `deadlock-hard`, `tuplelock-upgrade-no-deadlock` |
+| Hash the locked rows too | It misses a holder that wrote other rows under the lock. Not built |
+| Draw a new ID of the leadership at each such release | One lost node would fail all older transactions at the next election. Not built |
+| Release only once a record of it has committed | It delays every deadlock's survivor by a commit. Not built |
+| **Release at once, and add the holder to a record in the next batch** | A later holder that has not written waits for that batch at its commit |
 
-Only the first three differing permutations of each were read. `ALTER SEQUENCE` in a block got 40001 after a concurrent `nextval`.
+## Isolation specifications
+
+60 of PostgreSQL's specifications, from its development branch, ran on both servers through a model-written runner outside this repository, with up to 40 permutations each.
+It compared results and waits. The others use partitions, `VACUUM`, statistics, serializable sessions, sleeps or concurrent builds. The classification is a model's,
+from the first three differing permutations of each. Before the fixes below, 32 were the same.
+
+| Outcome | Specifications | Does an application see it? |
+|---|---|---|
+| The same in every permutation | 35 | |
+| They use a feature that is refused | 8 | A clear error |
+| A query, or `ACCESS SHARE` before the first write, takes no lock | `alter-table-4`, `timeouts`, `deadlock-simple`, `-soft`, `-soft-2` | It answers as if it had come before the lock, instead of waiting |
+| The same for `nextval`, for a statement that waits for an advisory lock, and for rows of the catalog | `sequence-ddl`, `alter-domain-validate`, `intra-grant-inplace` | Likewise. `ALTER SEQUENCE` gets 40001 if later values have passed its new bound |
+| An update overtakes an increment | `eval-plan-qual-resjunk` | By design; the increment has revealed nothing |
+| A statement that has waited starts again on a later version | `insert-conflict-do-update-3`, `eval-plan-qual-trigger` | It answers as if it had arrived later |
+| `REPEATABLE READ` is serializable here | `read-only-anomaly`, `fk-concurrent-pk-upd`, `lock-update-traversal` | More 40001, at a level that needs a retry loop anyway |
+| Plans, or the order in which the runner noticed two answers | `merge-join`, `deadlock-hard`, `tuplelock-upgrade-no-deadlock` | No |
+
+Making queries wait for `ACCESS EXCLUSIVE` was rejected: every read on a follower would have to ask the leader's lock table.
+
+| Fixed | Cause |
+|---|---|
+| `FOR UPDATE` waited for `CREATE TRIGGER`, a new foreign key and `SHARE` | A table had one lock with three modes. It now has four locks, which give all eight modes exactly, and a statement still takes one |
+| **An application got 40P01 beside `ADD FOREIGN KEY`** | The change held one table while it waited for the other. It now releases both, and asks for them in one request, which yields at a deadlock |
+| A write failed on a constraint whose removal was open | Only a successful write took its table's lock |
+| 40001 after a violation of a deferred foreign key | The commit repeated the statement. It now applies its rows with the foreign keys on, unless one has cascaded |
 
 ## Remaining
 
-[long-transactions.md](long-transactions.md) covers long, large and schema-changing transactions, and [sql.md](../../docs/sql.md#differences-from-postgresql) lists the
-differences. The most useful next steps are [read-committed-5](../bugs/read-committed-5.md) and a weaker table lock for `FOR UPDATE`.
+[write-sets.md](write-sets.md) has the present private copy, [long-transactions.md](long-transactions.md) covers long, large and schema-changing transactions, and
+[sql.md](../../docs/sql.md#differences-from-postgresql) lists the differences. [read-committed-5](../bugs/read-committed-5.md) and [read-committed-6](../bugs/read-committed-6.md) are open.

@@ -178,7 +178,7 @@ func (t *Transaction) Rollback() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isEndedByOrigin = true; t.endReason == nil {
-		_ = t.endLocked(errTransactionEnded)
+		t.endByOriginLocked()
 	} else if t.kept != nil {
 		t.manager.releaseKeptRowids(t.kept)
 	}
@@ -292,7 +292,15 @@ func (t *Transaction) commitWithoutWritesLocked() error {
 		}
 		t.releaseLocksLocked(nil)
 	}
-	t.isEndedByOrigin = true
-	_ = t.endLocked(errTransactionEnded)
+	t.endByOriginLocked()
 	return nil
+}
+
+// endByOriginLocked ends an open transaction whose log will not be needed again.
+func (t *Transaction) endByOriginLocked() {
+	t.isEndedByOrigin = true
+	t.closeLocked(errTransactionEnded)
+	t.base.release()
+	t.releaseClaimsLocked(errTransactionEnded)
+	t.recycleLogLocked()
 }
