@@ -134,6 +134,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [simulator](decisions/simulator.md) | The simulator and what it found | current |
 | [slow-members](decisions/slow-members.md) | Moving work away from slow members | current |
 | [snapshot-transfer](decisions/snapshot-transfer.md) | Snapshot transfer by page hashes | current |
+| [spread-clients](decisions/spread-clients.md) | The tail with clients on all nodes | in progress |
 | [sqlite-binding](decisions/sqlite-binding.md) | The SQLite binding | current |
 | [stalls](decisions/stalls.md) | Stalls with a faulty minority | current |
 | [standard-tail](decisions/standard-tail.md) | The slowest requests of the standard job | in progress |
@@ -182,7 +183,10 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [archive7-1](bugs/archive7-1.md) | a diverged disk blocks a cold start without a reason | closed |
 | [archive7-2](bugs/archive7-2.md) | the mount check is inactive during the upgrade from 0.4.0 | closed |
 | [backup-audit](bugs/backup-audit.md) | the audit log reports a failed backup as `ok` | closed |
-| [bulk-1](bugs/bulk-1.md) | a large COPY in a transaction does not lock the parents of its rows | open |
+| [bulk-1](bugs/bulk-1.md) | a large COPY did not lock the parents of its rows | closed |
+| [bulk-2](bugs/bulk-2.md) | a long write starts again after a leader change | open |
+| [bulk-3](bugs/bulk-3.md) | each parent row that follows a deferred violation scans the children | open |
+| [bulk-4](bugs/bulk-4.md) | the third attempt of a long write locks its tables | open |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
@@ -470,6 +474,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [read-committed-3](bugs/read-committed-3.md) | a function in a write read an outdated version | closed |
 | [read-committed-4](bugs/read-committed-4.md) | an upsert that had waited caused a needless deadlock | closed |
 | [read-committed-5](bugs/read-committed-5.md) | two kinds of statement can get 40001 at read committed | open |
+| [read-committed-6](bugs/read-committed-6.md) | a very large transaction gets 40001 at a leader change | open |
 | [reads-1](bugs/reads-1.md) | an FTS5 setting survived `ROLLBACK TO` | closed |
 | [rebuild-1](bugs/rebuild-1.md) | a deleted key is generated again after some rebuilds | partly open |
 | [rebuild-2](bugs/rebuild-2.md) | Kysely's introspection missed `AUTOINCREMENT` after a typing marker | closed |
