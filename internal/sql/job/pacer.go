@@ -72,10 +72,8 @@ func (p *pacer) getStepTime() time.Duration {
 
 func (p *pacer) getStepPageCount() int { return int(p.getStepTime() / pageTime) }
 
-// scaleRowCount returns the size of the next step, given that of the last one.
-func (p *pacer) scaleRowCount(rowCount int) int { return p.scaleToTime(rowCount, p.getStepTime()) }
-
-func (p *pacer) scaleToTime(rowCount int, stepTime time.Duration) int {
+// scaleRowCount returns the size of a step of stepTime, given that of the last one.
+func (p *pacer) scaleRowCount(rowCount int, stepTime time.Duration) int {
 	ratio := float64(stepTime) / float64(max(p.executionTime, 1))
 	return int(float64(rowCount)*min(max(ratio, 0.25), maxGrowthFactor) + 0.5)
 }
@@ -90,5 +88,5 @@ func (p *pacer) scaleBatchSize(rowCount int) int {
 	if p.executionTime < maxStepTime {
 		minRowCount *= 2
 	}
-	return max(p.scaleToTime(rowCount, stepTime), min(minRowCount, minBatchRowCount))
+	return max(p.scaleRowCount(rowCount, stepTime), min(minRowCount, minBatchRowCount))
 }
