@@ -67,6 +67,14 @@ The leader decides who sheds. If each member decided, two tables of slightly dif
 
 We expected sparse probes to see loss as clients do. That holds between followers, but not on the one node that matters most.
 
+## Confirming a lasting queue sooner
+
+A stopped leader took 6 s at the rated load: about 1 s to fill the window, 3 s of confirmation, and then the move of its clients. The confirmation exists because one pause stays in the window
+for 2 s. A queue that three quarters of the window's intervals have seen is no single pause, so it now counts double, like a minimum round trip. In the simulator, work leaves a member with a queue of 30 ms
+within 2.8 s, and a queue of 0.8 s moves nothing.
+
+The sensor also slept for a fixed 20 ms. A process that runs for 5 of each 20 ms wakes when it may run, and so took every later sample at such a moment. The delay is now random.
+
 ## Measurements
 
 Five servers and two clients with 8 cores each, 1.9 GB, clients spread, a round trip of 2 to 5 ms through a user-space

@@ -54,3 +54,21 @@ A secured node also allocated a key twice for each request to find its user, whi
 - **The follower's apply in the path of its reads.** It adds 16 µs to the median batch, and 64 µs at p99.
 - **BBR's pacing**, which these machines use. On loopback it paces at over 300 Gbit/s, and a trace showed none of its timers.
 - **One expensive function.** No function of a node takes over 3% of its time, apart from the kernel's context switches.
+
+## Packets
+
+A consensus connection carries messages one way, so the receiver's kernel acknowledged each with a packet of its own: 320,000 of 880,000 packets in a local run with spread clients. The receiver now asks for
+delayed acknowledgements after every 64 reads. Linux still answers every second small segment, so that saves 19% of all packets.
+
+Five servers and four clients on a user-space tunnel, 0.1 GB at the rated load, one run of 12 s each, in this order:
+
+| Variant | p50 | p99, lowest and highest client |
+|---|---|---|
+| Neither; the leader's host withheld 1.4 cores | 7.6–9.0 / 13–15 | 27–29 / 45 |
+| **Delayed acknowledgements** | 5.6–6.4 / 9.3–10.1 | 16–19 / 20–23 |
+| Reno instead of BBR between peers | 6.5–7.6 / 11.1–12.2 | 15–20 / 21–25 |
+| Both, and no polling | 5.8–6.6 / 9.6–10.4 | 15–16 / 19–20 |
+| Both | 6.0–6.1 / 9.9–10.1 | 18–19 / 22–23 |
+
+The third and last rows differ only in the acknowledgements: 13% of the median, and nothing at p99. We had feared that BBR's window of four packets, for 200 ms in every 10 s, sets the p99; Reno gained nothing, and is not
+committed. On five shared local cores the median was higher with the change in five of six pairs, by 0.03 to 0.2 ms, while other programs' load varied more than that.

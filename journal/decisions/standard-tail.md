@@ -31,7 +31,7 @@ scraped every 2 s, always in the same variant, and that is how we noticed them.
 | Rounds of 3 to 4 ms at each even second. A scrape of `/metrics` kept the only worker of all four followers at once | The handler leaves the pool | About 0.025% of a 30 s run's reads for each scrape, so 0.3% of all. None of those episodes remained |
 | 42% of the slow reads overlapped a write to a peer that took over 0.3 ms. The worker held no lock, but nobody else sent the rest of that round | An idle worker shares the writes of a flush | Slow reads 1.08% to 0.37%, of which about 0.45 points are the scrapes |
 | 8% overlapped the one worker that may poll, while it had lost its processor | Another takes over after 100 µs | Only together with the row above, with 1.9 stolen cores: 3.8% to 2.5%, scrapes included |
-| Block traces showed reads of 4 MiB, each of which delayed every sync by 2 ms. Each node's log scrub read 8 MiB every 2 s | Steps of 128 KiB without read-ahead | Not measured alone. It had kept the disk for 1% of the time. The steps apply to every read of the log, so a cold one on a volume with 1 ms of latency is limited to about 125 MB/s |
+| Block traces showed reads of 4 MiB, each of which delayed every sync by 2 ms. Each node's log scrub read 8 MiB every 2 s | Steps of 128 KiB without read-ahead | Not measured alone. It had kept the disk for 1% of the time. The steps apply to every read of the log; see [their cost](#cold-reads-of-the-log) |
 | Every sync was slow for half a second after a replacement. The benchmark deleted a 1.5 GB image on the disk that the nodes share | It deletes 2 MiB at a time. **This is the instrument, not the product**, and both releases get it | About 0.7% of a run's writes |
 | The first write to a page of cache buckets replaced the zero page under the store's mutex, and waited for every processor of the process | The buckets are populated in the background | Not measured alone. It was the largest caller of those interrupts |
 | A busy new leader's cached reads took over 30 µs, and counted as device reads. That added threads, sessions and pre-execution | `RWF_NOWAIT` decides | Not measured alone |
@@ -45,6 +45,19 @@ After the first four, a run of 30 s without churn and with 0.3 stolen cores had 
 - **Filling the heap with garbage until its first collection**, so that later allocations find resident pages (commit "memory: add the population of the heap"). In three alternating
   runs on a quiet host, slow reads during transfers rose from 1.1–1.3% to 2.5–3.1%. It took 20 s, so failovers still met new pages, and the collection then fell among the requests.
 - **Applying on a follower outside its one worker**, which the applier keeps for a tenth of the time. Switched within a run, slow writes were 0.20% against 0.18%. Not committed.
+
+## Cold reads of the log
+
+A file of 128 MiB that was evicted from the kernel's cache, three times each on a shared virtual disk:
+
+| Steps | MB/s |
+|---|---|
+| **128 KiB** | 253 to 324 |
+| 1 MiB | 406 to 572 |
+| 8 MiB, with read-ahead | 1,980 to 2,220 |
+
+A volume with 1 ms of latency would allow about 125 MB/s. The steps stay for all callers. The log is cold only after a reboot or for a consumer that is far behind, and the rated load writes 2 MB of it
+a second, so a minute of backlog takes 0.5 to 1 s to read. Applying it takes about 6 s, since that keeps a follower's worker for a tenth of the time. The log of a bulk load applies faster, and its replay would wait for these reads.
 
 ## The heap's reserve
 
