@@ -14,11 +14,13 @@ type EmbeddedRoutine struct {
 	Routines   []*Routine   `json:"routines"`
 	Extensions []*Extension `json:"extensions,omitempty"`
 	Schemas    []*Schema    `json:"schemas"`
+	// IsIndexed makes the function run with the default settings, so that every session computes the same index entries.
+	IsIndexed bool `json:"is_indexed,omitempty"`
 }
 
 // EncodeEmbeddedRoutine omits what does not affect a call of routines[0].
-func (d *Database) EncodeEmbeddedRoutine(routines []*Routine) (string, error) {
-	var embedded EmbeddedRoutine
+func (d *Database) EncodeEmbeddedRoutine(routines []*Routine, isIndexed bool) (string, error) {
+	embedded := EmbeddedRoutine{IsIndexed: isIndexed}
 	addSchema := func(oid OID) {
 		if schema := d.FindSchemaByOID(oid); schema != nil && oid != SystemSchemaOID && !slices.ContainsFunc(embedded.Schemas, func(added *Schema) bool { return added.OID == oid }) {
 			embedded.Schemas = append(embedded.Schemas, &Schema{Header: Header{OID: oid, Name: schema.Name}})
@@ -40,11 +42,10 @@ func (d *Database) EncodeEmbeddedRoutine(routines []*Routine) (string, error) {
 	return string(encoded), err
 }
 
-// DecodeEmbeddedRoutine returns a scope that has only the objects in encoded, and searches all their schemas.
-func DecodeEmbeddedRoutine(encoded []byte) (scope Scope, routine OID, err error) {
-	var embedded EmbeddedRoutine
-	if err := json.Unmarshal(encoded, &embedded); err != nil || len(embedded.Routines) == 0 {
-		return scope, 0, err
+// DecodeEmbeddedRoutine also returns a scope that has only the objects in encoded, and searches all their schemas.
+func DecodeEmbeddedRoutine(encoded []byte) (embedded EmbeddedRoutine, scope Scope, _ error) {
+	if err := json.Unmarshal(encoded, &embedded); err != nil {
+		return embedded, scope, err
 	}
 	scope.Database = newDatabase(Header{})
 	for _, schema := range embedded.Schemas {
@@ -58,7 +59,7 @@ func DecodeEmbeddedRoutine(encoded []byte) (scope Scope, routine OID, err error)
 		scope.addObject(routine)
 	}
 	scope.Version, scope.isSealed = xxh3.Hash(encoded), true
-	return scope, embedded.Routines[0].OID, nil
+	return embedded, scope, nil
 }
 
 // ListOverloads returns the routines with name in any schema.

@@ -177,8 +177,7 @@ func (w definitionWriter) formatKeys(index *catalog.Index) (keys []string) {
 			continue
 		}
 		expression := checkResult(LoadExpression(w.database, w.values, w.database.FindRelationByOID(index.Table), key.Expression))
-		checkRepeatable(w.database, expression)
-		sql := "(" + lowerExpression(w.database, expression) + ")"
+		sql := "(" + lowerInSchema(w.database, expression, true, lower.LowerSchemaExpression) + ")"
 		if len(listUsedColumns(key.Expression, index.Table)) == 0 { // SQLite would take a string for the name of a column.
 			sql = "coalesce(" + sql + ", NULL)"
 		}
@@ -232,11 +231,9 @@ func (w definitionWriter) formatPredicate(index *catalog.Index) string {
 		}
 		predicate = &catalog.Expression{SQL: sql}
 	}
-	condition := w.loadExpression(table, predicate, ir.NewTyped(types.Bool))
-	checkRepeatable(w.database, condition)
-	return w.lowerPredicate(condition)
+	return w.lowerPredicate(w.loadExpression(table, predicate, ir.NewTyped(types.Bool)))
 }
 
 func (w definitionWriter) lowerPredicate(predicate ir.Expr) string {
-	return lowerInSchema(w.database, predicate, lower.LowerSchemaPredicate)
+	return lowerInSchema(w.database, predicate, true, lower.LowerSchemaPredicate)
 }

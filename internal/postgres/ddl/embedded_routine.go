@@ -96,11 +96,34 @@ func checkRepeatable(database *catalog.Database, expression ir.Expr) {
 	})
 }
 
-// lowerInSchema calls render while the calls in expression that are not inlined contain their functions.
-func lowerInSchema(database *catalog.Database, expression ir.Expr, render func(ir.Expr) (string, error)) string {
+// dependsOnTimeSettings reports whether body has a stable conversion of a time, or of an interval to text.
+func dependsOnTimeSettings(body ir.Expr) bool {
+	hasZone := func(value ir.Expr) bool {
+		return value.GetType().Type.GetBase() == types.Timestamptz || value.GetType().Type.GetBase() == types.Timetz
+	}
+	return ir.Contains(body, func(operand ir.Expr) bool {
+		switch operand := operand.(type) {
+		case *ir.Call:
+			return operand.Body != nil && dependsOnTimeSettings(operand.Body) ||
+				operand.Function.Volatility != builtin.Immutable && (hasZone(operand) || slices.ContainsFunc(operand.Arguments, hasZone))
+		case *ir.Cast:
+			isText := operand.Method == ir.CastText
+			return isText && (operand.Type.Category == types.CategoryDateTime || operand.Operand.GetType().Type == types.Interval) ||
+				(isText || operand.Function != nil && operand.Function.Volatility != builtin.Immutable) && (hasZone(operand) || hasZone(operand.Operand))
+		}
+		return false
+	})
+}
+
+// lowerInSchema calls render while the calls in expression that are not inlined contain their functions. isIndexed says
+// that the result must not depend on the session.
+func lowerInSchema(database *catalog.Database, expression ir.Expr, isIndexed bool, render func(ir.Expr) (string, error)) string {
+	if isIndexed {
+		checkRepeatable(database, expression)
+	}
 	originals := map[*ir.Call]ir.Call{}
 	walkRoutineCalls(expression, func(call *ir.Call) {
-		if call.Body == nil || ir.GetUsage(call.Arguments...).IsVolatile {
+		if call.Body == nil || ir.GetUsage(call.Arguments...).IsVolatile || isIndexed && dependsOnTimeSettings(call.Body) {
 			originals[call] = *call
 		}
 	})
@@ -114,7 +137,7 @@ func lowerInSchema(database *catalog.Database, expression ir.Expr, render func(i
 		for _, routine := range routines {
 			checkEmbeddable(database, routine)
 		}
-		helper, encoded := builtin.CallEmbeddedRoutine, checkResult(database.EncodeEmbeddedRoutine(routines))
+		helper, encoded := builtin.CallEmbeddedRoutine, checkResult(database.EncodeEmbeddedRoutine(routines, isIndexed))
 		if call.Function.Volatility == builtin.Volatile {
 			helper = builtin.CallVolatileEmbeddedRoutine
 		}
@@ -125,7 +148,7 @@ func lowerInSchema(database *catalog.Database, expression ir.Expr, render func(i
 }
 
 func lowerExpression(database *catalog.Database, expression ir.Expr) string {
-	return lowerInSchema(database, expression, lower.LowerSchemaExpression)
+	return lowerInSchema(database, expression, false, lower.LowerSchemaExpression)
 }
 
 // redefineUsers follows the replacement of routine, of which SQLite's definitions have copies.

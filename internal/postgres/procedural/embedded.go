@@ -20,7 +20,7 @@ type embeddedHost struct {
 	Host
 	runner      Runner
 	scope       catalog.Scope
-	routine     catalog.OID
+	embedded    catalog.EmbeddedRoutine
 	call        *builtin.Call
 	environment builtin.Environment
 }
@@ -35,7 +35,7 @@ func findEmbeddedHost(c *builtin.Call, encoded []byte) (h *embeddedHost, err err
 		return h, nil
 	}
 	h = &embeddedHost{call: c}
-	if h.scope, h.routine, err = catalog.DecodeEmbeddedRoutine(encoded); h.routine == 0 || c.RunQuery == nil {
+	if h.embedded, h.scope, err = catalog.DecodeEmbeddedRoutine(encoded); err != nil || len(h.embedded.Routines) == 0 || c.RunQuery == nil {
 		return nil, query.NewSQLError(sqlstate.InternalError, "load the function in a definition: %v", err)
 	}
 	if h.runner.Host = h; hosts == nil || len(hosts) == maxHostCount {
@@ -53,8 +53,10 @@ func callEmbeddedRoutine(c *builtin.Call, arguments []query.Value) (query.Value,
 	defer h.runner.Reset()
 	h.environment = builtin.Environment{Session: h, Memory: c.Memory}
 	h.environment.ReserveOutput = c.ReserveOutput
-	h.environment.Settings, h.environment.TransactionTime, h.environment.StatementTime = c.Settings, c.TransactionTime, c.StatementTime
-	packed, err := h.runner.CallNested(h.routine, arguments[1:])
+	if !h.embedded.IsIndexed {
+		h.environment.Settings, h.environment.TransactionTime, h.environment.StatementTime = c.Settings, c.TransactionTime, c.StatementTime
+	}
+	packed, err := h.runner.CallNested(h.embedded.Routines[0].OID, arguments[1:])
 	if failure, _ := errors.AsType[*query.Error](err); failure != nil && (failure.Code == sqlstate.UndefinedTable || failure.Code == sqlstate.UndefinedObject) {
 		err = query.NewSQLError(sqlstate.FeatureNotSupported, "a function in an index, a check or a generated column cannot use other objects than functions: %s", failure.Message)
 	}

@@ -236,9 +236,10 @@ func (f *frame) declareTriggerVariables(call firing) error {
 // changes holds the entries of the queue that belong to the statement of an AFTER trigger.
 func (r *Runner) fireTrigger(call firing, changes []queuedFiring) (row []query.Value, err error) {
 	var routine *compiledRoutine
-	if err := checkUnchanged(r.Host.GetScope(), call.table); err != nil {
+	if err = checkUnchanged(r.Host.GetScope(), call.table); err != nil {
 		return nil, err
-	} else if call.trigger.Routine == catalog.TextSearchTriggerOID {
+	}
+	if call.trigger.Routine == catalog.TextSearchTriggerOID {
 		routine, err = r.loadBuiltInTrigger(call.trigger, call.table)
 	} else {
 		routine, err = r.loadRoutine(call.trigger.Routine)
