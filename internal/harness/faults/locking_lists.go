@@ -33,10 +33,11 @@ func (w *worker) sendAtReadCommitted(ctx context.Context, target *session, route
 	})
 }
 
-// lengthenLog makes the transaction follow other commits as a long one does, by applying their rows. It leaves no row.
+// lengthenLog makes the transaction follow other commits as a long one does. Its shorter value stays in a write set, and
+// the longer one needs private pages. It leaves no row.
 func (w *worker) lengthenLog(runStatement statementRunner) error {
 	id := -1 - w.random.Int64N(1<<30)
-	_, err := runStatement(client.NewStatement("INSERT INTO locked_lists VALUES ($1, repeat('x', 20000))", id))
+	_, err := runStatement(client.NewStatement("INSERT INTO locked_lists VALUES ($1, repeat('x', $2))", id, chooseElement(w.random, []int{20000, 40000})))
 	if err == nil {
 		_, err = runStatement(client.NewStatement("DELETE FROM locked_lists WHERE id = $1", id))
 	}
