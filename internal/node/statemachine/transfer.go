@@ -79,6 +79,7 @@ func (m *Machine) fetchSnapshot(ctx context.Context, need raft.SnapshotNeed) err
 		Validate: adaptToDescription(m.replicator.CheckSnapshot), OnFinalPass: adaptToDescription(m.replicator.BeginSnapshot),
 		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
 		OnProgress: func(progress snapshot.Progress) {
+			m.SnapshotPacer.SetUrgency(m.isAnotherVoterImpaired())
 			m.snapshotProgress.Store(describeTransfer(progress, time.Since(startTime)))
 		},
 		OnSourceFailure: func(address string, err error) {
@@ -101,6 +102,14 @@ func (m *Machine) listSources(need raft.SnapshotNeed) (sources []snapshot.Source
 		sources = append(sources, snapshot.Source{Address: address, IsReserve: lacksCapacity || position == len(need.Sources)-1})
 	}
 	return sources
+}
+
+// isAnotherVoterImpaired reports whether the cluster has lost more than this node: another voter is slow.
+func (m *Machine) isAnotherVoterImpaired() bool {
+	assessment := m.replicator.GetAssessment()
+	return slices.ContainsFunc(assessment.Members, func(member placement.Member) bool {
+		return member.IsVoter && member.SlowCause != "" && (assessment.Self == nil || member.Incarnation != assessment.Self.Incarnation)
+	})
 }
 
 // adaptToDescription returns a function that calls handle with the log position of a version.
@@ -152,7 +161,10 @@ func (m *Machine) ServeSnapshot(ctx context.Context, connection net.Conn) error 
 	return snapshot.Serve(ctx, connection, m.Store, snapshot.ServeOptions{
 		AcquireVersion: m.acquireSourceVersion, ForceCheckpoint: m.forceCheckpoint,
 		BytesPerSecond: m.options.SnapshotBytesPerSecond, Pacer: &m.SnapshotPacer,
-		ShouldCompress: func() bool { return crossesLink && hasCapacity(m.replicator.GetAssessment()) },
+		ShouldCompress: func() bool {
+			self := m.replicator.GetAssessment().Self
+			return crossesLink && (self == nil || self.HasCapacity)
+		},
 	})
 }
 

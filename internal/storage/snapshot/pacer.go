@@ -57,6 +57,15 @@ func (p *Pacer) ObserveLatency(readLatency, writeLatency time.Duration) {
 	}
 }
 
+// SetUrgency tells the running Fetch whether the cluster needs the node soon. It then tolerates more latency.
+func (p *Pacer) SetUrgency(isUrgent bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.fetch != nil {
+		p.fetch.isUrgent = isUrgent
+	}
+}
+
 func (f *pacedFetch) adjustRate(sample latencies) {
 	measuredRate := f.limiter.takeMeasuredRate()
 	f.observeRate(measuredRate)

@@ -18,6 +18,10 @@ const (
 // simulateFetch runs a new node's Pacer for a minute, beside a source that has seen the latency at a rate of 0.
 // It returns the mean rate, and the share of the time with more than 1.5 times usualLatency.
 func simulateFetch(t *testing.T, maxRate int64, beforeFetch, duringFetch func(bytesPerSecond float64) time.Duration) (meanRate, slowShare float64) {
+	return simulateFetchWithUrgency(t, false, maxRate, beforeFetch, duringFetch)
+}
+
+func simulateFetchWithUrgency(t *testing.T, isUrgent bool, maxRate int64, beforeFetch, duringFetch func(float64) time.Duration) (meanRate, slowShare float64) {
 	const sampleInterval, sampleCount = 250 * time.Millisecond, 240
 	synctest.Test(t, func(t *testing.T) {
 		var source, receiver Pacer
@@ -26,6 +30,7 @@ func simulateFetch(t *testing.T, maxRate int64, beforeFetch, duringFetch func(by
 		}
 		limiter := receiver.beginFetch(maxRate)
 		receiver.adoptThresholds(source.getThresholds())
+		receiver.SetUrgency(isUrgent)
 		for range sampleCount {
 			byteCount := 0
 			for endTime := time.Now().Add(sampleInterval); time.Now().Before(endTime); byteCount += maxBurstBytes {
@@ -113,5 +118,19 @@ func TestPacerFindsASaturatedDiskThroughNoise(t *testing.T) {
 		if meanRate < 0.7*capacity || meanRate > 1.2*capacity {
 			t.Errorf("seed %d: mean rate = %.0f, expected about the capacity of %.0f", seed, meanRate, capacity)
 		}
+	}
+}
+
+// Sources that share their processors with clients raise the latency by about half.
+func TestPacerSlowsForAMildEffectUnlessTheTransferIsUrgent(t *testing.T) {
+	const capacity = 200e6
+	computeLatency := func(bytesPerSecond float64) time.Duration {
+		return time.Duration(float64(usualLatency) * (1 + 0.6*math.Pow(bytesPerSecond/capacity, 2)))
+	}
+	if meanRate, _ := simulateFetchWithUrgency(t, false, capacity, getUsualLatency, computeLatency); meanRate < capacity/1.5 || meanRate > 0.8*capacity {
+		t.Errorf("mean rate = %.0f, expected 67 to 80%% of %.0f", meanRate, capacity)
+	}
+	if meanRate, _ := simulateFetchWithUrgency(t, true, capacity, getUsualLatency, computeLatency); meanRate < 0.9*capacity {
+		t.Errorf("urgent mean rate = %.0f, expected at least 90%% of %.0f", meanRate, capacity)
 	}
 }

@@ -2,17 +2,19 @@ package snapshot
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 const (
 	// A probe starts once triggerSampleCount more samples were above a threshold than below.
 	triggerSampleCount = 2
-	// A probe alternates samples at probeRateShare of the capacity with unpaced ones. Each pair in which the unpaced one has
-	// toleratedRatio times the latency adds 1 to its score, and any other subtracts probePenalty. It ends at
-	// confirmingScore or refutingScore.
+	// A probe alternates samples at probeRateShare of the capacity with unpaced ones. Each pair adds the logarithm of the
+	// ratio of their latencies, over toleratedRatio, to a score: at most maxPairScore, since hosts pause. The probe ends at
+	// confirmingScore or refutingScore, or after maxPairCount pairs.
 	probeRateShare                               = 1.0 / 8
-	probePenalty, confirmingScore, refutingScore = 2, 4, -2
+	maxPairScore, confirmingScore, refutingScore = 0.4, 0.9, -0.6
+	maxPairCount                                 = 8
 	// The result of a probe holds for resultSampleCount samples. Each consecutive equal result doubles that.
 	resultSampleCount, maxResultSampleCount = 60, 480
 
@@ -21,10 +23,11 @@ const (
 	// The nth low sample after it adds n times recoveryStep, so the rate returns slowly to where clients suffered,
 	// and then rises quickly.
 	recoveryStep = 0.02
-	// The rate keeps minCapacityShare of what the hardware allows. That ends any queue in a shared disk or link, and bounds
-	// the cost of mistaking noise for an effect (journal/decisions/replacement.md).
-	minCapacityShare = 0.5
-	minPacedRate     = 8 << 20 // Bytes per second.
+	// The rate keeps a share of what the hardware allows, which bounds the cost of mistaking noise for an effect. If the
+	// probe showed severeRatio, that is severeCapacityShare, which ends any queue in a shared disk or link. Otherwise it is
+	// mildCapacityShare, or all if the transfer is urgent (journal/decisions/replacement.md).
+	severeRatio, severeCapacityShare, mildCapacityShare = 2, 0.5, 0.7
+	minPacedRate                                        = 8 << 20 // Bytes per second.
 )
 
 // controlPhase is the state of a rateController.
@@ -43,6 +46,24 @@ const (
 	phaseUnrelated
 )
 
+// latencyProbe holds the pairs of samples of one probe.
+type latencyProbe struct {
+	slowSamples []latencies
+	ratios      []float64
+	score       float64
+}
+
+func (p *latencyProbe) addFastSample(sample latencies) {
+	ratio := p.slowSamples[len(p.slowSamples)-1].computeMaxRatio(sample)
+	p.ratios = append(p.ratios, ratio)
+	p.score += min(max(math.Log(ratio/toleratedRatio), -maxPairScore), maxPairScore)
+}
+
+// isSevere reports whether the lower median of the pairs has severeRatio.
+func (p *latencyProbe) isSevere() bool {
+	return slices.Sorted(slices.Values(p.ratios))[(len(p.ratios)-1)/2] >= severeRatio
+}
+
 // rateController turns samples of the clients' latency into the rate of one transfer.
 type rateController struct {
 	phase    controlPhase
@@ -51,8 +72,10 @@ type rateController struct {
 	// baseline describes the time before the transfer, and target adds the last probe.
 	baseline, target latencyThresholds
 
-	score       int         // Towards the end of phaseUnpaced, or of a probe.
-	slowSamples []latencies // Those of the running probe.
+	isUrgent bool
+
+	highSampleCount int // Towards triggerSampleCount.
+	probe           latencyProbe
 	// The last probe led to lastResult, for resultLength samples, of which remainingSampleCount are left.
 	lastResult                         controlPhase
 	resultLength, remainingSampleCount int
@@ -64,13 +87,13 @@ func (c *rateController) addSample(sample latencies, measuredRate float64) {
 	switch c.phase {
 	case phaseUnpaced:
 		if c.baseline.limits.computeMaxRatio(sample) <= 1 {
-			c.score = max(c.score-1, 0)
-		} else if c.score++; c.score == triggerSampleCount {
-			c.score, c.slowSamples = 0, nil
+			c.highSampleCount = max(c.highSampleCount-1, 0)
+		} else if c.highSampleCount++; c.highSampleCount == triggerSampleCount {
+			c.highSampleCount, c.probe = 0, latencyProbe{}
 			c.startPair()
 		}
 	case phaseProbeSlow:
-		c.phase, c.rate, c.slowSamples = phaseProbeFast, math.Inf(1), append(c.slowSamples, sample)
+		c.phase, c.rate, c.probe.slowSamples = phaseProbeFast, math.Inf(1), append(c.probe.slowSamples, sample)
 	case phaseProbeFast:
 		c.finishPair(sample)
 	case phaseFeedback, phaseUnrelated:
@@ -78,7 +101,7 @@ func (c *rateController) addSample(sample latencies, measuredRate float64) {
 			c.applyFeedback(c.target.limits.computeMaxRatio(sample), measuredRate)
 		}
 		if c.remainingSampleCount--; c.remainingSampleCount == 0 {
-			c.phase, c.rate, c.score = phaseUnpaced, math.Inf(1), 0
+			c.phase, c.rate = phaseUnpaced, math.Inf(1)
 		}
 	}
 }
@@ -95,23 +118,29 @@ func (c *rateController) startPair() {
 }
 
 func (c *rateController) finishPair(fastSample latencies) {
-	if c.slowSamples[len(c.slowSamples)-1].computeMaxRatio(fastSample) > toleratedRatio && c.baseline.limits.computeMaxRatio(fastSample) > 1 {
-		c.score++
-	} else {
-		c.score -= probePenalty
-	}
-	switch {
-	case c.score <= refutingScore:
+	switch c.probe.addFastSample(fastSample); {
+	case c.probe.score > refutingScore && c.probe.score < confirmingScore && len(c.probe.ratios) < maxPairCount:
+		c.startPair()
+	case c.probe.score <= (refutingScore+confirmingScore)/2:
 		c.adoptResult(phaseUnrelated)
-	case c.score >= confirmingScore:
+	default:
 		c.adoptResult(phaseFeedback)
-		c.rate, c.lowSampleCount, c.target = max(minCapacityShare*c.capacity, minPacedRate), 0, computeThresholds(c.slowSamples)
+		c.rate, c.lowSampleCount, c.target = c.getMinRate(), 0, computeThresholds(c.probe.slowSamples)
 		for kind, limit := range c.baseline.limits {
 			c.target.limits[kind] = max(c.target.limits[kind], limit)
 		}
-	default:
-		c.startPair()
 	}
+}
+
+// getMinRate is the lowest rate of phaseFeedback.
+func (c *rateController) getMinRate() float64 {
+	switch {
+	case c.probe.isSevere():
+		return max(severeCapacityShare*c.capacity, minPacedRate)
+	case c.isUrgent:
+		return math.Inf(1)
+	}
+	return max(mildCapacityShare*c.capacity, minPacedRate)
 }
 
 func (c *rateController) adoptResult(result controlPhase) {
@@ -127,7 +156,7 @@ func (c *rateController) adoptResult(result controlPhase) {
 func (c *rateController) applyFeedback(ratio, measuredRate float64) {
 	if ratio > 1 {
 		slowdownFactor := max(maxSlowdownFactor/math.Sqrt(ratio), minSlowdownFactor)
-		c.lowSampleCount, c.rate = 0, max(min(c.rate, measuredRate)*slowdownFactor, minCapacityShare*c.capacity, minPacedRate)
+		c.lowSampleCount, c.rate = 0, max(min(c.rate, measuredRate)*slowdownFactor, c.getMinRate())
 		return
 	}
 	c.lowSampleCount++

@@ -160,6 +160,12 @@ func (r *receiver) handleOffer(s *source, received *offer) {
 		return
 	}
 	err := verifyIndex(received.description, s.inFlight[0].minimumIndex)
+	if err == nil && received.description.Index < r.minimumIndex { // The final pass has raised it since the request.
+		s.completeRequest()
+		s.pendingOfferCount--
+		s.requestOffer(r.minimumIndex)
+		return
+	}
 	if err == nil {
 		err = r.options.Validate(received.description)
 	}
