@@ -9,10 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/api"
 	"quorate/client"
 	"quorate/internal/cli/backupfile"
 	"quorate/internal/service/backup"
 	"quorate/internal/storage/archive"
+	"quorate/internal/storage/changeset"
 )
 
 func init() { registerCommand(newRestoreCommand) }
@@ -84,7 +86,13 @@ func (f *restoreFlags) uploadDatabase(command *cobra.Command, cluster *client.Cl
 	if f.checksum != "" {
 		source = backupfile.RequireChecksum(source, f.checksum)
 	}
-	warnings, err := cluster.RestoreWithWarnings(command.Context(), io.TeeReader(source, progress), f.overwrite)
+	source = io.TeeReader(source, progress)
+	if status, err := cluster.GetStatus(command.Context()); err == nil && shouldCompressUpload(&status) { // The upload reports a failure.
+		compressed := backupfile.Compress(source)
+		defer compressed.Close()
+		source = compressed
+	}
+	warnings, err := cluster.RestoreWithWarnings(command.Context(), source, f.overwrite)
 	if mismatch, found := errors.AsType[backupfile.ChecksumError](err); found { // The node never received the end of the upload.
 		return fmt.Errorf("nothing was restored: %w", mismatch)
 	}
@@ -92,6 +100,12 @@ func (f *restoreFlags) uploadDatabase(command *cobra.Command, cluster *client.Cl
 		command.PrintErrln("Warning:", warning)
 	}
 	return err
+}
+
+// shouldCompressUpload reports whether every member accepts compressed input, and that may cross a link.
+func shouldCompressUpload(status *api.Status) bool {
+	return status.ClusterVersion >= changeset.Format060 &&
+		slices.ContainsFunc(status.Members, func(member api.MemberStatus) bool { return !isLoopbackAddress(member.HTTPAddress) })
 }
 
 func (f *restoreFlags) restoreArchive(command *cobra.Command, cluster *client.Client) error {

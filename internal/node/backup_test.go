@@ -11,6 +11,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"quorate/internal/harness/require"
 	"quorate/internal/query"
 	"quorate/internal/service/backup"
@@ -121,4 +123,26 @@ func TestStreamedSQLiteFileReplacesTheDatabaseOnlyIfItPassesItsCheck(t *testing.
 		n.expectInteger("SELECT count(*) FROM parcels WHERE upper(label) = 'FRAGILE'", 1)
 		n.executeSQL("DELETE FROM items WHERE id > 1")
 	}
+}
+
+func TestCompressedInputIsRestoredOnlyIfItIsComplete(t *testing.T) {
+	n := startStandalone(t)
+	encoder, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	firstFrame := encoder.EncodeAll([]byte("CREATE TABLE items (id); INSERT INTO items VALUES (1);\n"), nil)
+	frames := encoder.EncodeAll([]byte("INSERT INTO items VALUES (2);\n"), bytes.Clone(firstFrame))
+	flipped := bytes.Clone(frames)
+	flipped[len(flipped)-8] ^= 1
+	for name, source := range map[string]io.Reader{
+		"truncated": bytes.NewReader(frames[:len(frames)-10]), "flipped": bytes.NewReader(flipped),
+		"withheld": io.MultiReader(bytes.NewReader(firstFrame), iotest.ErrReader(errors.New("withheld"))),
+	} {
+		if _, err := n.Restore(t.Context(), source, true); query.GetClass(err) != query.ClassInvalid {
+			t.Errorf("%s: error = %v, expected invalid input", name, err)
+		}
+		n.expectItemCount(0)
+	}
+	_, err = n.Restore(t.Context(), bytes.NewReader(frames), true)
+	require.NoError(t, err)
+	n.expectItemCount(2)
 }

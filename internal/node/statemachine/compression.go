@@ -8,19 +8,19 @@ import (
 	"quorate/internal/storage/changeset"
 )
 
+// maxBundlingUtilizationPercent is the processor load up to which a leader compresses further. Its other measurements do not count,
+// because a saturated link makes them worse.
+const maxBundlingUtilizationPercent = 80
+
 // newEncoder returns an encoder that compresses large changes further while that can spare a link.
 func (m *Machine) newEncoder() *changeset.Encoder {
 	return &changeset.Encoder{ShouldBundle: func() bool {
 		assessment := m.replicator.GetAssessment()
-		return hasCapacity(assessment) && slices.ContainsFunc(assessment.Members, func(member placement.Member) bool {
-			return len(assessment.Members) > 1 && !isLoopbackAddress(member.PeerAddress)
-		})
+		return assessment.Self != nil && assessment.Self.UtilizationPercent < maxBundlingUtilizationPercent &&
+			slices.ContainsFunc(assessment.Members, func(member placement.Member) bool {
+				return member.Incarnation != assessment.Self.Incarnation && !isLoopbackAddress(member.PeerAddress)
+			})
 	}}
-}
-
-// hasCapacity reports whether the node that made assessment has processor time to spare.
-func hasCapacity(assessment *placement.Assessment) bool {
-	return assessment.Self == nil || assessment.Self.HasCapacity
 }
 
 func isLoopbackAddress(address string) bool {
