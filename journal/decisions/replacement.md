@@ -77,6 +77,31 @@ In three runs of the standard job, the replacements of followers and the second 
 
 Sources also no longer decode the records that they send, which took 3 µs of their 7 for each page. That gain was not measured alone.
 
+### Standard size: what a replacement cannot avoid
+
+Five nodes on a 32-core machine under the rated load, and 49 replacements of one follower in turn, with a switch for each variant. Its host paused it often, so a
+row has the median of its windows, and the lowest where that differs much. A window lasts from the start of the process until it votes, 3.3 to 4.4 s unless stated.
+
+| Window | Windows | p99 | Lowest | Write p50 |
+|---|---|---|---|---|
+| All voters | 49 | 0.69 / 3.1 | | 1.32 |
+| **The follower is down, and nothing is transferred** | 49 | **0.97 / 3.2** | | 1.28 |
+| The transfer | 5 | 1.3 / 6.3 | 0.8 / 3.4 | 1.69 |
+| The 1.5 s after the promotion | 5 | 0.79 / 3.2 | | 1.32 |
+| **The receiver writes to tmpfs** | 9 | Five had pauses of the host | **0.8–1.0 / 2.7–3.5** in the other four | 1.4–1.6 |
+| One source instead of three | 4 | 1.0 / 5.5 | | 1.53 |
+| The receiver at `SCHED_IDLE` | 4 | 1.8 / 5.8 | 1.0 / 4.7 | 1.60 |
+| Spread over 5 s, which takes 6.0 to 6.7 | 4 | 1.9 / 7.1 | 1.3 / 4.6 | 1.66 |
+| One writer with steps of 256 KiB | 4 | 1.8 / 5.8 | 1.8 / 4.5 | 1.58 |
+| `O_DIRECT` | 5 | 1.6 / 9.7 | 1.6 / 5.3 | 1.61 |
+| No write-back before a segment's sync | 5 | 1.4 / 58 | | 1.45 |
+
+**Two things stand in the way of 1.25 times, and the rate is neither.** Reads are at 1.4 times as soon as a voter is missing: a quorum then needs two of three followers instead of
+two of four. Writes double because the receiver shares one virtual disk with the five logs, which separate machines do not.
+
+An old image that the log still covers was replayed at full speed. With 20 s of log, that had a p99 of 3.5 / 8.4 in four windows, against 1.4 / 5.5 in five when the leader spreads it over
+2.5 s. The vote comes after 2.9 to 3.5 s instead of 2.1 to 3.1. The windows overlap (1.1–14 and 1.0–10 for reads), so the gain is probable and not proven.
+
 ### Full size
 
 Five machines with 8 cores and 31 GiB, 25.6 GB of pages, 15 GB of records. The hosts withheld 0 to 3.5 cores, changing by the second.
@@ -120,6 +145,35 @@ Four senders delivered only 173 MB/s to one machine, in one test of 5 s. The 11.
 The runs at half the load had no failed request, and every audit passed. **The target of 42 s was missed on these hosts**, where the link does not allow it; the wipes took 0.7 to 1.3 times the link's
 figure. **The slow source missed its 1.5 times**, at 1.9. A new voter loaded 0.6 to 1.1 million hot pages in 11 to 20 s.
 
+### Full size, on quiet hosts
+
+The questions were the limit on the same machines, the new pacer, and the hard cases. Five servers and two clients of 8 cores, 25.5 GB, the rated load for 13 minutes with clients on all nodes.
+The hosts withheld 0.1 to 0.7 cores. No request failed, and the audit passed. Four senders delivered 459 MB/s to one machine, so the 14.3 GB of records have **a limit of 31 s**. The 10.1 to 12.7 GB
+that remain after compression need 22 to 28 s. **One connection carries only 86 to 95 MB/s** without load.
+
+Each row is one wipe. Its p99 is the median of the clients' periods of 5 s.
+
+| Case | First pass | Further passes | Replay and promotion | **Start to voter** | p99 | Paced, s |
+|---|---|---|---|---|---|---|
+| No replacement | | | | | 16 / 21 | |
+| A follower | 29.2 | 1.6 | 1.1 | **31.9** | 18 / 28; then 13 / 19 | 0.6 |
+| The same, with two connections to each source | 29.3 | 2.1 | 1.2 | **32.7** | 18 / 23; then 17 / 21 | 0.7 |
+| The leader, a source, is killed after 9 s | 27.3 | 1.2 | 1.5 | **30.1** | 22 / 36 | 0.5 |
+| Two followers at once | 38.3; 42.4 | 2.0; 2.6 | 1.4; 1.6 | **41.8; 46.6** | 30 / 56 | 2.3; 0.5 |
+| Another follower has 40 Mbit/s | 44.6 | 2.2 | 1.5 | **48.3** | 23 / 43 | 15.6 |
+| *From here on, 7 GB of memory and `--memory-mib 4096`* | | | | | 15 / 26 | |
+| A follower, twice | 25.0; 25.0 | 1.7; 1.9 | 1.7; 1.9 | **28.5; 28.9** | 24 / 58; 28 / 54 | 0.7; 0.5 |
+| The follower is down, and nothing is transferred | | | | | 21 / 33 | |
+| A follower, at 250 MiB/s | 39.2 | 2.0 | 1.8 | **43.0** | 22 / 34 | |
+| The leader | 30.1 | 2.1 | 2.2 | **34.4** | 22 / 34 | 0.7 |
+| Another follower has 40 Mbit/s | 33.4 | 2.7 | 3.6 | **39.8** | 43 / 64 | 0.7 |
+
+The receiver computed on 3.1 of 8 cores, waited for its disk on 0.2 and left the rest idle; its disk was 28% busy. The connections set the pace. With two to each source, it began
+1.6 times as fast and spared the leader, but the disk was then 91% busy and the time the same, so that was not kept. With little memory, the receiver's peak was 2.9 GiB of its 4.
+
+A single wipe took **0.9 to 1.1 times the limit**, and a slow source 1.5 and 1.4 times that. With the data in memory, the p99 was 1.15 times for reads and 1.1 to 1.35 for writes.
+With little memory, the missing voter alone costs 1.4 / 1.3 times, and a transfer at 60% of its rate adds almost nothing. That led to the third pacer, below.
+
 ## Decisions
 
 ### Further passes instead of a replay during the transfer
@@ -152,6 +206,20 @@ It passed a simulation with independent noise. On real hosts the noise comes in 
 stayed near 20 MB/s while the p99 was 100 to 200 ms anyway. 0.5.0 had made the same mistake. The floor is now half of the unpaced rate: that is enough to
 drain a saturated disk or link, because the unpaced rate is what they deliver. A constant recovery factor of 1.3 left simulated clients slow for 35% of the
 time; a growing one, for under 15%.
+
+That version still halved the rate beside a slow member. **A slowdown that follows a high sample seems to help against any noise**, because the next sample is lower anyway. So the pacer now
+*probes*: it alternates an eighth of the rate with all of it, in a fixed order, and compares the pairs. The table has the median and the lowest share of the hardware's rate in 40 simulated minutes.
+
+| Latency | Three steps | Probe, sign test | **Probe, sum of log ratios** |
+|---|---|---|---|
+| Five times its baseline from another cause, and noisy | 0.65; 0.58 | 0.98; 0.85 | 0.94; 0.75 |
+| Bursts from another cause | 0.77; 0.66 | 0.99; 0.87 | 0.96; 0.84 |
+| A disk that saturates at 0.62 | 0.55; 0.53 | 0.57; 0.55 | 0.57; 0.54 |
+| Raised by half by the transfer, and noisy | | | 0.74; 0.62 |
+
+The runs on quiet hosts had the sign test, which ended at the first pair without an effect. It missed a real one: the leader's mean write rose from 8.2 to 12 ms, while four fifths of its samples
+varied by a factor of two. The sum finds that more often, and errs more often, so an effect below two times now costs at most 30% of the rate. That keeps 1.5 times the limit. While another voter is
+slow it costs nothing, since the cluster then needs the node more.
 
 Transfer threads call `sched_yield` after every 16 pages, because polling workers yield to them for a whole time slice. Its own gain is not established: two
 single runs on four busy cores gave 32 / 48 without and 21 / 27 with it.
@@ -215,7 +283,19 @@ whose appends were blocked by a second fault. That node resigned 1.3 s later. So
 On a quiet 32-core machine, `--production --clusters 12 --rate 400` failed after 426 with seed 6: **the change feed refused a consumer's position**, because no member had the changes any more.
 The last faults were a wipe, a partition and an old image. Its longest stall was 1.46 s.
 
-The reproducers of a slow source (1.5 s against 1.6), of repeated restarts and of a page that is damaged everywhere pass.
+### 1,000 replacements
+
+| Build | Run, at `--rate 400` | Result |
+|---|---|---|
+| c433203a | `--production`, one cluster on two cores | After 76: **a read-committed transaction committed without its row lock.** The leader had released it from a disconnected node, and its successor resumed the transaction. Fixed |
+| 864383c3 | Six clusters on 8 cores, `--max-log-mib 8` | After 252 and 342: **the change feed lost a position**, for a second reason (feed-1). Fixed |
+| The same | The same, seed 340 | **1,009 passed**, in 14 minutes; the longest stall was 1.47 s |
+| The same | `--production`, five clusters on 8 cores, seed 200 | **1,008 passed**, in 23 minutes; 1.77 s |
+| Before it | `--production`, two clusters on three busy cores | After 437: a stall of 2.008 s. Its logs were not kept. The build lacked the second fix of faults-1 |
+
+Each run sends transactions to both kinds of database. The timeout of the final checks did not recur; the harness now saves its stacks in that case. The archive's verification, our guess, takes 0.6 s for 400 MB.
+
+The reproducers of a slow source (2.0 s against 2.1), of repeated restarts and of a page that is damaged everywhere pass.
 
 ## Remaining work, in order
 

@@ -45,6 +45,24 @@ A backup that does not fit is refused only once the disks reach their reserve, b
 
 Freeing the 9 GB of an aborted load at once stalled every log for 9 s on volumes that discard. An urgent checkpoint now frees at most four segments more than it has written. That has only a unit test.
 
+### Between machines
+
+Five servers of 8 cores, whose hosts withheld up to 3.6 cores. One connection carried 86 to 95 MB/s, and one machine sent 368 MB/s to four others. Single runs.
+
+| Input | Upload | Entries | Rate | The leader sent | What limited it |
+|---|---|---|---|---|---|
+| 3.0 GB | Plain | S2 | 85 MB/s | 190–230 MB/s | The upload's one connection; the leader had 5 idle cores |
+| 3.0 GB | Plain | Bundles | 79 MB/s | 80–150 MB/s | The same |
+| **25.2 GB** | **Zstandard** | **Bundles** | **197 MB/s, 128 s** | 310–360 MB/s in half of the periods | The leader's link, and pauses whose cause is not attributed |
+
+We had expected the leader's link to be the limit, and built the bundles first. They gained nothing until the upload was compressed too.
+
+- **The upload.** `quorate restore` sends frames of 1 MiB, which it compresses on all its cores, unless every member has a loopback address. The node accepts that for any input.
+- **Bundles.** The leader compresses each share of 128 pages once for all followers, to 61%. That costs it 21 µs a page, and a follower nothing: its log no longer finds anything to compress.
+  On four busy cores without a link it was 20% slower, so it needs remote peers and a processor load below 80%. The first rule, the member's *capacity*, switched it off exactly when the link was full.
+- **A foreign file** in the engine's format is staged while it arrives, and its rows are checked on the staged pages: 11.1 s instead of 13.5 for 754 MB, and no uncompressed copy on the node.
+  A file that fails is imported from the staged pages, which repairs it or reports its damage as before.
+
 ## Where the time goes
 
 Single runs.
@@ -62,9 +80,12 @@ A leader that was killed in the middle cost 3 s, and the restore finished on its
 
 ## Remaining work
 
-**The target of twice the limit is missed**: three times on one machine, and nothing is measured on separate machines.
+**The target of twice the limit is missed.** At the full size, the 128 s are 4.1 times a replacement's limit of 31 s, and 0.5.0 would have needed an extrapolated 930 s. On one machine it is three times.
 
-1. Measure the full size. By calculation the leader sends four times 15 GB, which takes 150 s at 400 MB/s, where a replacement's limit is 37 s. Only followers that relay
-   entries, or nodes that each read the archive, can remove that factor. Sending the log's compressed records would save a quarter.
-2. A restore from the archive rebuilds the whole state before its upload starts, and uploads it uncompressed.
-3. A foreign file is still spooled, and one table is checked on one thread. Replicating it during its check would save about a third.
+**What stands in the way is the leader's link:** four copies of 8.8 GB need 95 s at 368 MB/s. The one connection of the upload needs 90 s too. So twice the limit needs all of these:
+
+1. Followers that relay entries, or nodes that each read the archive. See the options above for their cost.
+2. An upload, and a stream to each follower, on several connections.
+3. A restore from the archive that streams while it rebuilds the state. That takes a fifth of its time.
+
+Of a foreign file, one table is still checked on one thread. Through a follower, the steps are still JSON.
