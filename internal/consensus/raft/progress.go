@@ -53,6 +53,7 @@ type progress struct {
 	inflightBytes int
 	// hasSkippedLog limits a peer to one optional snapshot until it has caught up.
 	hasSkippedLog bool
+	replay        replayPlan
 
 	lag   lagTracker
 	trend trendTracker
@@ -72,7 +73,7 @@ type inflightAppend struct {
 func (p *progress) enterMode(mode replicationMode, next Index) {
 	p.mode, p.next = mode, max(next, p.match+1)
 	p.received = min(p.received, p.next-1)
-	p.inflight, p.inflightBytes = p.inflight[:0], 0
+	p.inflight, p.inflightBytes, p.replay = p.inflight[:0], 0, replayPlan{}
 }
 
 // releaseInflight forgets the appends that match covers.

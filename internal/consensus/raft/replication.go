@@ -101,6 +101,9 @@ func (c *Core) streamEntries(peer *progress) {
 	for peer.mode == modeStream && peer.next <= c.log.last.Index &&
 		peer.inflightBytes < c.config.MaxInflightBytes && len(peer.inflight) < maxInflightCount {
 		isFromDisk := peer.next < c.log.getTailStart()
+		if isFromDisk && c.isAheadOfReplayPlan(peer) {
+			return
+		}
 		// Until the first commit, every request waits for these entries, so a direct read delays none.
 		if isFromDisk && (c.hasCommittedInTerm() || !peer.isVoter) &&
 			!c.config.PrefetchEntries(peer.next, c.log.getLastStoredIndex(), min(c.config.MaxAppendBytes, maxDiskReadBytes)) {
