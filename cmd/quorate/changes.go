@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -57,6 +58,9 @@ func newFollowCommand() *cobra.Command {
 			})
 			if command.Context().Err() != nil {
 				return nil
+			}
+			if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Reason == api.ReasonPositionLost {
+				return fmt.Errorf("%w; start again with --snapshot", err)
 			}
 			return err
 		})

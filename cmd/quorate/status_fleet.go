@@ -15,6 +15,9 @@ import (
 	"quorate/api"
 )
 
+// maxArchiveLagSeconds is also the threshold of the alert on the archive's lag.
+const maxArchiveLagSeconds = 30
+
 // contextStatus is one cluster's line of `status --all`. Status is nil if no node answers.
 type contextStatus struct {
 	Context  string      `json:"context"`
@@ -71,6 +74,8 @@ func listProblems(status api.Status) (problems []string) {
 	}
 	if status.Archive != nil && status.Archive.Error != "" {
 		problems = append(problems, "the archive is failing")
+	} else if status.Archive != nil && status.Archive.LagSeconds > maxArchiveLagSeconds {
+		problems = append(problems, "the archive is behind")
 	}
 	return problems
 }

@@ -65,6 +65,9 @@ An initial snapshot delivered 850,000 rows per second. The lag was not split int
 
 ## Failures and wrong guesses
 
+A model-written review ran a strict mirror through double wipes beside a stalled consumer, pauses, a power failure, restores, a rollback of all disks, recoveries, switchovers and a promotion. No change was skipped or repeated.
+It found that a dropped slot gave an error without the reason `position_lost`, which is fixed, and that a recovery from the former leader of five voters loses every position that is behind. That is the price of sparing the leader, and the manual says so.
+
 - Different records can hold equal values, such as a row before and after it gains an added column. Those gave updates that changed nothing.
 - The catalog's `clone` listed its fields by hand, so the next schema change dropped all publications, and the subscriber silently stopped. It now copies the struct.
 - `quorate recover` applied the end of the log without decoding it, so every recovery lost every slot. It was a refusal and no skip, and only a test of a *surviving* position showed it.

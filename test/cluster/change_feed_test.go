@@ -236,6 +236,7 @@ func TestStalledConsumerIsRefusedInsteadOfFillingTheDisk(t *testing.T) {
 	for _, node := range f.Nodes() {
 		require.WaitUntil(t, clustertest.Timeout, "the feed is empty", func() bool { return measureFeedBytes(node) == 0 })
 	}
+	f.expectPositionLost(mirror.position, "does not exist any more")
 	_, err := f.client.CreateSlot(f.ctx, api.Slot{Name: "mirror"})
 	require.NoError(t, err)
 	f.expectPositionLost(mirror.position, "another slot")

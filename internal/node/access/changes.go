@@ -97,6 +97,9 @@ func (c Changes) ConfirmSlot(ctx context.Context, name string, position change.P
 // OpenChanges implements service.Changes.
 func (c Changes) OpenChanges(ctx context.Context, request service.ChangeRequest) (service.ChangeStream, error) {
 	if _, err := c.FindSlot(ctx, request.SlotName); err != nil {
+		if request.After != (change.Position{}) && query.ConvertError(err).Code == sqlstate.UndefinedObject {
+			err = change.NewPositionError("position %s belongs to slot %.100q, which does not exist any more", request.After, request.SlotName)
+		}
 		return nil, err
 	}
 	stream, err := c.Changes.OpenChanges(ctx, request)

@@ -4,8 +4,9 @@ package change
 import (
 	"bytes"
 	"math"
-	"quorate/internal/query"
 	"slices"
+
+	"quorate/internal/query"
 )
 
 // Kind is the type of an Event. The constants are persisted and cannot change.
