@@ -41,10 +41,11 @@ the adapter showed it.
 
 ## Remaining work
 
-1. pg-boss: a foreign key on one partition. Its later statements have not run.
-2. ActiveRecord's tests of its adapter, 107 failures: user-defined range types 37, geometric types 28, `xml` 5, `ltree` 4, composite columns 4, and deferring a
+pg-boss has worked since partitions can have foreign keys, which makes 23. The suites below have not run since `xml`, `ltree` and composite columns exist.
+
+1. ActiveRecord's tests of its adapter, 107 failures: user-defined range types 37, geometric types 28, `xml` 5, `ltree` 4, composite columns 4, and deferring a
    constraint that is `INITIALLY IMMEDIATE` 4. Two fail without an error and were not diagnosed: `test_invalid_index`, and one that expects a serialization failure
    inside a savepoint.
-3. Django's `postgres_tests`, 30 failures: the configuration `french` 16, and `CREATE COLLATION` 4, as in the main selection. Three fail without an error: one depends
+2. Django's `postgres_tests`, 30 failures: the configuration `french` 16, and `CREATE COLLATION` 4, as in the main selection. Three fail without an error: one depends
    on the order of ties, and two look for an operator class in the catalog. Its setup needs the extension `bloom`.
-4. SQLAlchemy's `test/dialect/postgresql` passed 9,454 of 9,475 before `ts_headline` and subscripts of `hstore` existed.
+3. SQLAlchemy's `test/dialect/postgresql` passed 9,454 of 9,475 before `ts_headline` and subscripts of `hstore` existed.

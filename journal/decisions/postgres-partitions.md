@@ -13,4 +13,4 @@ The price of one table is that `DROP` and `DETACH` of a partition cost time for 
 A partition first took its defaults from its parent. `pg_dump` attaches partitions that have a serial default before it sets that of the parent, so each
 keeps its own.
 
-pg-boss still needs foreign keys that only a partition has.
+A hash partition uses PostgreSQL's hash, because `pg_dump` loads each partition directly. [Another entry](postgres-real-schemas.md) has the foreign keys of single partitions.
