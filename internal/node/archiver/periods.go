@@ -20,6 +20,7 @@ func (s *session) loadPeriods(ctx context.Context) (err error) {
 	if s.periods != nil || !s.source.CanCommitCursors() {
 		return nil
 	}
+	s.options.Archive.EnableParity() // It needs the same version.
 	if s.periods, err = s.history.ReadPeriodTable(ctx); err == nil && s.periods == nil {
 		s.periods, err = s.history.BeginPeriodTable(ctx, s.head)
 	}

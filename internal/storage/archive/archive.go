@@ -3,11 +3,13 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/codec"
@@ -37,7 +39,8 @@ type Archive struct {
 	store objectstore.Store
 	key   []byte
 	// origins caches the Origin of each history, which never changes, by the history's key.
-	origins sync.Map
+	origins      sync.Map
+	writesParity atomic.Bool
 }
 
 // New returns the archive in store. Its objects are encrypted unless key, which must be random, is empty.
@@ -54,7 +57,11 @@ func (a *Archive) putObject(ctx context.Context, name string, content []byte) er
 func (a *Archive) writeObject(ctx context.Context, name string, content []byte, write func(context.Context, string, []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(content)/minBytesPerSecond)*time.Second)
 	defer cancel()
-	if err := write(ctx, name, sealObject(a.key, name, content)); err != nil {
+	object := sealObject(a.key, name, content)
+	if a.needsParity(name) {
+		object = addParity(object)
+	}
+	if err := write(ctx, name, object); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return nil
@@ -62,6 +69,11 @@ func (a *Archive) writeObject(ctx context.Context, name string, content []byte, 
 
 // readObject passes the verified content of an object to decode, which must consume all of it.
 func (a *Archive) readObject(ctx context.Context, name string, decode func(*codec.Reader)) error {
+	return a.readAndRepairObject(ctx, name, false, decode)
+}
+
+// readAndRepairObject is readObject. With storesRepair, it also replaces an object that its parity has repaired.
+func (a *Archive) readAndRepairObject(ctx context.Context, name string, storesRepair bool, decode func(*codec.Reader)) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	object, err := a.store.Get(ctx, name)
@@ -71,9 +83,18 @@ func (a *Archive) readObject(ctx context.Context, name string, decode func(*code
 	if err != nil {
 		return fmt.Errorf("read %s: %w", name, err)
 	}
-	content, err := openObject(a.key, name, object)
+	envelope, isRepaired := removeParity(object)
+	if storesRepair = storesRepair && isRepaired; storesRepair {
+		envelope = bytes.Clone(envelope) // openObject overwrites it.
+	}
+	content, err := openObject(a.key, name, envelope)
 	if err != nil {
 		return err
+	}
+	if storesRepair {
+		if err := a.store.Put(ctx, name, object); err != nil {
+			return fmt.Errorf("write the repaired %s: %w", name, err)
+		}
 	}
 	reader := codec.NewReader(content)
 	decode(&reader)

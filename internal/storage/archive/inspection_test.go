@@ -18,6 +18,7 @@ const (
 // corruptLastSegment returns a function that inspects the archive as a new leader, and reports whether it found damage.
 func corruptLastSegment(t *testing.T) (findsDamage func() bool) {
 	f := newFixture(t, 1, "")
+	f.history.archive.EnableParity()
 	f.fillSpace(1)
 	f.writeCheckpoint(func() {})
 	for range sweptSegmentCount {
@@ -34,7 +35,7 @@ func corruptLastSegment(t *testing.T) (findsDamage func() bool) {
 	}
 	content, err := os.ReadFile(lastSegmentPath)
 	require.NoError(t, err)
-	content[len(content)/2]++
+	clear(content[:len(content)/2])
 	require.NoError(t, os.WriteFile(lastSegmentPath, content, 0o600))
 	checkpoint, err := f.history.ReadCheckpoint(t.Context(), f.getCoverage().Checkpoints[0])
 	require.NoError(t, err)
@@ -48,23 +49,23 @@ func corruptLastSegment(t *testing.T) (findsDamage func() bool) {
 	}
 }
 
-func TestEachSweepFindsAChangedByteAcrossLeaderChanges(t *testing.T) {
+func TestEachSweepFindsDamageAcrossLeaderChanges(t *testing.T) {
 	findsDamage := corruptLastSegment(t)
 	for range 10 {
 		for inspectionCount := 1; !findsDamage(); inspectionCount++ {
 			if inspectionCount == sweptSegmentCount {
-				t.Fatalf("%d inspections of as many segments missed the changed byte", inspectionCount)
+				t.Fatalf("%d inspections of as many segments missed the damage", inspectionCount)
 			}
 		}
 	}
 }
 
-func TestOneInspectionFindsAChangedByteInALargeArchive(t *testing.T) {
+func TestOneInspectionFindsDamageBeyondRepairInALargeArchive(t *testing.T) {
 	findsDamage := corruptLastSegment(t)
 	var violation error
 	for range 30 {
 		if !findsDamage() {
-			violation = errors.New("an inspection missed the changed byte")
+			violation = errors.New("an inspection missed the damage")
 		}
 	}
 	require.KnownBug(t, "core-9", violation)

@@ -61,7 +61,7 @@ func (s *sweep) verifyObjects(ctx context.Context, directory string, names []str
 			continue
 		}
 		sizeBytes := 0
-		err := s.history.archive.readObject(ctx, s.history.joinName(directory, name), func(reader *codec.Reader) {
+		err := s.history.archive.readAndRepairObject(ctx, s.history.joinName(directory, name), true, func(reader *codec.Reader) {
 			sizeBytes = len(reader.ReadFixed(reader.Len()))
 		})
 		if errors.Is(err, ErrDamaged) {
