@@ -67,6 +67,8 @@ func parseNumbers(name string, count int) []uint64 {
 	return numbers
 }
 
+const segmentFieldCount = 8
+
 func (s Segment) formatName() string {
 	return fmt.Sprintf("%s-%d-%d-%d-%d-%d-%d-%d", formatIndex(s.LastIndex), s.FirstIndex, max(s.LatestTime.UnixMilli(), 0),
 		s.Largest.Index, max(s.Largest.Time.UnixMilli(), 0), s.Largest.PageCount,
@@ -81,10 +83,10 @@ func (h *History) ListSegments(ctx context.Context, minimumIndex uint64) ([]Segm
 
 func (h *History) listSegmentsIn(ctx context.Context, directory string, minimumIndex uint64) ([]Segment, error) {
 	directory = h.joinName(directory)
-	names, err := h.archive.listObjects(ctx, directory, formatIndex(minimumIndex))
+	names, err := h.listSegmentNames(ctx, directory, minimumIndex)
 	var segments []Segment
 	for _, name := range names {
-		if fields := parseNumbers(name, 8); fields != nil && 0 < fields[1] && fields[1] <= fields[0] {
+		if fields := parseNumbers(name, segmentFieldCount); fields != nil && 0 < fields[1] && fields[1] <= fields[0] {
 			segments = append(segments, Segment{
 				LastIndex: fields[0], FirstIndex: fields[1], LatestTime: time.UnixMilli(int64(fields[2])),
 				Largest:        Change{Index: fields[3], Time: time.UnixMilli(int64(fields[4])), PageCount: fields[5]},
