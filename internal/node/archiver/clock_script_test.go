@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/api"
 	"quorate/internal/storage/archive"
 )
 
@@ -99,7 +100,7 @@ func TestReturnToAnArchiveContinuesItsHistory(t *testing.T) {
 		var pageDuring []byte
 		for range 2 {
 			s.compactLog(s.leader.GetStatus().ArchivedIndex - 1)
-			s.replaceLeader("URL change and cold start", func() { s.stores[0], s.stores[1] = s.stores[1], s.stores[0]; s.rebootHosts(len(s.entries), false) })
+			s.replaceLeader("URL change and cold start", func() { s.swapArchives(); s.rebootHosts(len(s.entries), false) })
 			if during.Time.IsZero() {
 				s.appendEntry(true, nil)
 				during, pageDuring = archive.Target{Time: s.getLastEntry().stamp}, s.entries[len(s.entries)-2].page
@@ -110,5 +111,94 @@ func TestReturnToAnArchiveContinuesItsHistory(t *testing.T) {
 		s.finish()
 		s.expectRestore(before, pageBefore)
 		s.expectRestore(during, pageDuring)
+	})
+}
+
+// restartWith replaces the leader after a pause of 20 s, in which change runs. It returns a time in that pause.
+func (s *simulation) restartWith(change func()) archive.Target {
+	s.sleep(time.Second)
+	s.stopLeader()
+	s.sleep(20 * time.Second)
+	change()
+	s.startLeader(api.Archive{})
+	return archive.Target{Time: time.Now().Add(-10 * time.Second)}
+}
+
+func (s *simulation) swapArchives() { s.stores[0], s.stores[1] = s.stores[1], s.stores[0] }
+
+// shortenRetention makes states expire after 15 s.
+func (s *simulation) shortenRetention() {
+	s.options.Retention, s.options.CheckpointInterval = 15*time.Second, 2*time.Second
+}
+
+func TestTimeUnderAClockThatWasAheadDuringAnOutageIsRefused(t *testing.T) {
+	runClockScript(t, 0, func(s *simulation) {
+		s.writeFor(2 * time.Second)
+		s.stores[0].failAfter(0)
+		s.setClock(clockError, time.Now())
+		s.writeFor(10 * time.Second)
+		during, _ := s.writeAndMark()
+		s.setClock(0, time.Now())
+		s.writeFor(2 * time.Second)
+		s.finish()
+		s.expectRefusal(during, "clocks disagree")
+	})
+}
+
+func TestBridgeBesideAnAbandonedHistoryRestoresNoTime(t *testing.T) {
+	for _, isInOtherArchive := range []bool{false, true} {
+		runClockScript(t, 0, func(s *simulation) {
+			s.writeFor(2 * time.Second)
+			changeHosts := func(keptCount int) {
+				if s.rebootHosts(keptCount, false); isInOtherArchive {
+					s.swapArchives()
+				}
+			}
+			s.restartWith(func() { changeHosts(len(s.entries)) })
+			keptCount := len(s.entries)
+			s.writeAndMark()
+			afterLostWrites := s.restartWith(func() { changeHosts(keptCount) })
+			s.finish()
+			s.expectRefusal(afterLostWrites, map[bool]string{false: "several histories", true: "two archives disagree"}[isInOtherArchive])
+		})
+	}
+}
+
+func TestTimeWhoseFirstStateIsUnknownIsRefusedWhenTheClockRepeatsIt(t *testing.T) {
+	for name, loseState := range map[string]func(s *simulation) archive.Target{
+		"recovery": func(s *simulation) archive.Target {
+			keptCount := len(s.entries)
+			s.writeAndMark()
+			return s.restartWith(func() { s.rebootHosts(keptCount, true); s.recoverCluster() })
+		},
+		"retention": func(s *simulation) archive.Target {
+			s.restartWith(s.shortenRetention)
+			target, _ := s.writeAndMark()
+			s.writeFor(time.Minute)
+			return target
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClockScript(t, 0, func(s *simulation) {
+				s.writeFor(2 * time.Second)
+				target := loseState(s)
+				s.writeFor(2 * time.Second)
+				s.setClock(time.Until(target.Time)-time.Second, time.Now())
+				s.writeFor(2 * time.Second)
+				s.finish()
+				s.expectRefusal(target, "does not cover")
+			})
+		})
+	}
+}
+
+func TestExpiredTimeAfterAnOutageIsRefusedBeforeTheUpgrade(t *testing.T) {
+	runScript(t, 1, exactClocks, func(s *simulation) {
+		s.writeFor(2 * time.Second)
+		s.restartWith(s.shortenRetention)
+		expired, _ := s.writeAndMark()
+		s.writeFor(time.Minute)
+		s.finish()
+		s.expectRefusal(expired, "does not cover")
 	})
 }

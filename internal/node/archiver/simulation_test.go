@@ -89,9 +89,9 @@ func (s *simulation) injectFault() {
 	}
 	switch kind := s.random.IntN(13); {
 	case kind == 0 && s.config.changesURL && s.getLastEntry().isUpgraded:
-		s.replaceLeader("URL change", func() { s.stores[0], s.stores[1] = s.stores[1], s.stores[0] })
+		s.replaceLeader("URL change", s.swapArchives)
 	case kind == 1 && s.config.changesURL && s.getLastEntry().isUpgraded:
-		s.replaceLeader("URL change and cold start", func() { s.stores[0], s.stores[1] = s.stores[1], s.stores[0]; s.rebootHosts(len(s.entries), false) })
+		s.replaceLeader("URL change and cold start", func() { s.swapArchives(); s.rebootHosts(len(s.entries), false) })
 	case kind <= 1:
 		s.replaceLeader("leader change", func() {})
 	case kind == 2:

@@ -72,9 +72,12 @@ func (r stateRange) checkLosses(ctx context.Context, instant time.Time) error {
 				FormatTime(instant), recovery.Index)
 		}
 	}
-	if lag := c.Origin.ClockLag; lag > 0 && r.highIndex+1 >= c.Origin.Timeline.StartIndex && !instant.After(c.Head.StartTime.Add(lag)) {
-		return fmt.Errorf("the archive does not cover %s: history %s may lack earlier writes, and its clock was up to %v behind that of the store; "+
-			"--index %d restores its state at that time by its own clock", FormatTime(instant), c.ID, lag, r.highIndex)
+	for current := &c; current != nil; current = current.predecessor {
+		lag := current.Origin.ClockLag
+		if lag > 0 && r.highIndex+1 >= current.Origin.Timeline.StartIndex && !instant.After(current.Head.StartTime.Add(lag)) {
+			return fmt.Errorf("the archive does not cover %s: history %s may lack earlier writes, and its clock was up to %v behind that of the store; "+
+				"--index %d restores the state at that time by that clock", FormatTime(instant), current.ID, lag, r.highIndex)
+		}
 	}
 	return nil
 }

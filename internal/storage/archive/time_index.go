@@ -45,7 +45,7 @@ func (c Coverage) loadTimeIndex(ctx context.Context) (*timeIndex, error) {
 	switch {
 	case table == nil:
 		index.inferredIndex = c.LastIndex
-		index.periods, err = c.inferPeriods(ctx, index.periods, own, c.getEnd())
+		index.periods, err = c.inferPeriods(ctx, index.periods, own, c.getEnd(own))
 		return index, err
 	case table.hasEarlierPart:
 		index.inferredIndex = table.periods[0].firstIndex
@@ -57,9 +57,15 @@ func (c Coverage) loadTimeIndex(ctx context.Context) (*timeIndex, error) {
 	return index, err
 }
 
-// getEnd returns the end of a history without a table. Segments can follow its head, and then show a later time themselves.
-func (c Coverage) getEnd() period {
-	return newPeriod(c.LastIndex, c.LastIndex, c.Head.EndTime)
+// getEnd returns the end of a history without a table. segments, its log, can follow the head.
+func (c Coverage) getEnd(segments []Segment) period {
+	endTime := c.Head.EndTime
+	for _, segment := range segments {
+		if segment.LastIndex > c.Head.LastIndex && segment.LatestTime.After(endTime) {
+			endTime = segment.LatestTime
+		}
+	}
+	return newPeriod(c.LastIndex, c.LastIndex, endTime)
 }
 
 // addBridgePeriods reads the whole bridge, because several leaders and histories can have written it.

@@ -110,12 +110,12 @@ func (s *timeSelection) findStates(ctx context.Context) (states []stateRange, _ 
 		if isInPeriod && after.firstTime.Sub(current.before.lastTime) > maxRivalOutage {
 			continue
 		}
+		state := stateRange{source: current.source, lowIndex: current.before.lastIndex, highIndex: after.firstIndex, lastChangeTime: current.before.lastTime}
 		followsStep := after.followsStep || current.source.Origin.FollowsStep && after.firstIndex <= current.source.Head.StartIndex
-		if !isInPeriod && (followsStep || s.isContradicted(current)) {
+		if !isInPeriod && (followsStep || s.isContradicted(current)) && !s.isContested(state) {
 			return nil, fmt.Errorf("the leaders' clocks disagree around %s: they went from %s to %s at --index %d of history %s; use --index",
 				s.target, FormatTime(current.before.lastTime), FormatTime(after.firstTime), after.firstIndex, current.source.ID)
 		}
-		state := stateRange{source: current.source, lowIndex: current.before.lastIndex, highIndex: after.firstIndex, lastChangeTime: current.before.lastTime}
 		if current.source.hasEntries(state.lowIndex, state.highIndex) {
 			states = append(states, state)
 		}
