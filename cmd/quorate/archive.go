@@ -146,7 +146,7 @@ func printHistoryReport(output io.Writer, report historyReport) {
 	}
 	fmt.Fprintln(output)
 	if len(report.Operations) > 0 {
-		fmt.Fprintln(output, "Schema changes, bulk writes and administration:")
+		fmt.Fprintln(output, "Schema changes and bulk writes:")
 		printTable(output, "TIME\tINDEX\tUNTIL\tSTATE BEFORE IT", report.Operations, func(operation archive.Operation) []any {
 			return []any{
 				archive.FormatTime(operation.Time), operation.Index, archive.FormatTime(operation.LastTime),

@@ -2,6 +2,8 @@
 
 Status: current
 
+From cluster version 6 on, [cursors](archive-periods.md) replace the evidence in memory and in `members`.
+
 ## Problem
 
 A model-written review of 0.3.0 started a clone of three disks with the original's `--archive-url`. The clone had the

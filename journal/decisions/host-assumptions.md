@@ -13,7 +13,6 @@ Status: current
 ## Open
 
 - A limit that changes while the node runs takes effect at the next start.
-- `restore --time` lists the whole log of a history.
-- The status does not show when a certificate expires.
+- `restore --time` lists the whole log of each history, with 16 concurrent requests.
+- Only a metric and the log show when a peer certificate expires, not the status.
 - There is no native client for Azure Blob Storage.
-- A damaged object of the archive is found by the sweep, and has no parity to repair it from ([core-9](../bugs/core-9.md)).

@@ -32,9 +32,6 @@ an objection if its own view lacks it. Within the fault budget the order of the 
 - The first schedule passed without the rule: followers refuse to overwrite committed entries, so the returning disk won the election and committed nothing. The displacement needs a
   compacted log on that disk, and then happens through a snapshot.
 
-Not done: the archive still infers its histories from clocks and tmpfs files, and commit times can still decrease. Taking the maximum with the previous
-time is not enough: one leader with a clock far ahead would then fix every later time, which `restore --time` and the log's age rely on. That rule needs a bound, such as the clocks of a quorum.
-
 ## Counters
 
 Each process keeps a counter for each other member, and sends it in the health messages. The member echoes the highest value in health messages, probes, votes,
@@ -52,10 +49,21 @@ most once for each health message.
 | In the host mark | A process can get another mark number at its next start, and would then read outdated values and erase itself |
 | A file beside the token (chosen) | The token's lock covers it. If a write fails, the counter does not advance, so a full tmpfs detects less and blames nobody |
 
+A later review attacked the counters with restored leaders, moves and random faults, and found three bugs:
+
+| Bug | Fix |
+|---|---|
+| A restored leader appends an entry under the term and index of one that it had replicated. The next leader takes it for its own, and the node applies it: before the first echo, or after the erasure, which kept the log | Appends and heartbeats carry the echo, and the erasure discards what is not known to be committed |
+| It gives that entry to a follower that lacks the true one | An append carries the counter, and one below that of the last health message is ignored. Both share an ordered connection |
+| Counters were attached by address. After two members exchanged addresses, one got the other's, and its own stood still | They follow the recipient's incarnation |
+
+Wiping the restored node would have fixed the first too, but a restore of all machines would then wipe them all. No random seed had ever sent a health message; a quarter do now, and show that crashes,
+clones and moves blame nobody.
+
 What remains is the case of [core-3](../bugs/core-3.md)'s proof: no elector knows anything from after the snapshot.
 
 The simulator restores a memory by copying the `Core`. No real snapshot of a virtual machine was tested.
 
 ## Tests
 
-`TestOldImages` with six mutations; `test/archive/long_outage_test.go` on real processes.
+`TestOldImages` with nine mutations; `test/archive/long_outage_test.go` on real processes.

@@ -247,6 +247,20 @@ func TestListPointsBeforeAnOperationThatRunsInSmallSteps(t *testing.T) {
 	}
 }
 
+func TestListShowsASchemaChangeAndNoChangeOfASlot(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1, selectDirectory(t.TempDir()))
+	f.executeSQL(createNotes)
+	f.waitForArchive()
+	since := formatNow()
+	f.runCommand(true, "starts at", "changes", "create", "warehouse")
+	f.waitForArchive()
+	f.runCommand(true, `"operations": []`, "archive", "list", "--json", "--since", since)
+	f.executeSQL("CREATE TABLE mistake (note TEXT)")
+	f.waitForArchive()
+	f.runCommand(true, "Schema changes", "archive", "list", "--since", since)
+}
+
 func TestListFindsALargeDeleteAndRetentionExpiresIt(t *testing.T) {
 	t.Parallel() // SeaweedFS delays writes during its first 15 s.
 	_, environment := startS3Server(t)

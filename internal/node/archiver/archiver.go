@@ -145,9 +145,16 @@ func (a *Archiver) updateStatus(update func(status *api.Archive)) {
 	update(&a.status)
 }
 
-// isControlPage selects the pages of the database's state, records and job records.
-func isControlPage(space pagestore.Space, number uint32) bool {
-	return space == database.SystemSpace && number < database.ResultsPage
+func classifyPage(space pagestore.Space, number uint32) archive.PageKind {
+	switch {
+	case space != database.SystemSpace || number >= database.ResultsPage:
+		return 0
+	case number == 0:
+		return archive.PageState
+	case number <= database.MaxRecordBytes/pagestore.PageSize:
+		return archive.PageRecord
+	}
+	return archive.PageJob
 }
 
 // Lead archives until ctx ends. After any failure it starts again from what the archive holds.
@@ -155,7 +162,7 @@ func (a *Archiver) Lead(ctx context.Context, leadership Leadership) {
 	a.silentSince = time.Time{}
 	failures := rate.Sometimes{Interval: time.Minute}
 	for isLeading := true; isLeading; isLeading = timeutil.Sleep(ctx, a.options.LogInterval) {
-		current := &session{Archiver: a, leadership: leadership, meter: archive.ChangeMeter{IsControlPage: isControlPage}}
+		current := &session{Archiver: a, leadership: leadership, meter: archive.ChangeMeter{ClassifyPage: classifyPage}}
 		if err := current.run(ctx); ctx.Err() == nil {
 			a.updateStatus(func(status *api.Archive) { status.Error = err.Error() })
 			failures.Do(func() { a.logger.Error("archiving failed and will be repeated", "error", err) })

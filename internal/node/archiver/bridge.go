@@ -75,7 +75,7 @@ func (s *session) putBridgeEntries(ctx context.Context, history *archive.History
 	if len(stored) > 0 {
 		lastIndex = stored[len(stored)-1].LastIndex
 	}
-	for meter := (archive.ChangeMeter{IsControlPage: isControlPage}); lastIndex < startIndex; {
+	for meter := (archive.ChangeMeter{ClassifyPage: classifyPage}); lastIndex < startIndex; {
 		entries, err := s.source.ReadEntries(ctx, lastIndex+1, startIndex, maxSegmentBytes)
 		if s.isEntryLost(err) {
 			return nil

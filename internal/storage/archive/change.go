@@ -17,13 +17,27 @@ type Change struct {
 	Time      time.Time `json:"time"`
 	PageCount uint64    `json:"pages"`
 
-	writesControlPage bool
+	pageKinds PageKind
 }
+
+// PageKind is a set of the pages that reveal schema changes and long operations.
+type PageKind uint8
+
+// The kinds of pages.
+const (
+	// PageState changes with the schema, and with any PageRecord.
+	PageState PageKind = 1 << iota
+	// PageRecord holds users, members, slots and advisory locks, which some applications change all the time.
+	PageRecord
+	PageJob
+)
+
+func (c Change) isOperation() bool { return c.pageKinds&PageJob != 0 || c.pageKinds == PageState }
 
 // ChangeMeter measures the changes in consecutive entries. The zero value is ready for use.
 type ChangeMeter struct {
-	// IsControlPage, if set, selects the pages that schema changes and long operations write, and ordinary writes do not.
-	IsControlPage func(space pagestore.Space, number uint32) bool
+	// ClassifyPage, if set, returns 0 for the pages that ordinary writes change.
+	ClassifyPage func(space pagestore.Space, number uint32) PageKind
 
 	current Change
 }
@@ -56,7 +70,9 @@ func (m *ChangeMeter) measureChanges(entries []Entry) ([]Change, error) {
 func (m *ChangeMeter) countOperation(target changeset.Target, _ []byte) {
 	if !target.IsResize && target.Space < SpaceCount {
 		m.current.PageCount++
-		m.current.writesControlPage = m.current.writesControlPage || m.IsControlPage != nil && m.IsControlPage(target.Space, target.Number)
+		if m.ClassifyPage != nil {
+			m.current.pageKinds |= m.ClassifyPage(target.Space, target.Number)
+		}
 	}
 }
 

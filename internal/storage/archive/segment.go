@@ -126,7 +126,7 @@ func (h *History) putSegmentIn(ctx context.Context, directory string, entries []
 		if change.Time.After(segment.LatestTime) {
 			segment.LatestTime = change.Time
 		}
-		if (hasJob || change.writesControlPage) && segment.FirstOperation.Index == 0 {
+		if (hasJob || change.isOperation()) && segment.FirstOperation.Index == 0 {
 			segment.FirstOperation = change
 		}
 		if change.PageCount > segment.Largest.PageCount {
