@@ -33,14 +33,21 @@ The order of the stamps now suffices only if a clock was wrong while the archive
 
 ## Results
 
-RESULTS
+| Clocks and faults | Seeds | Inexact | Targets restored |
+|---|---|---|---|
+| Exact, and nothing is lost | 2,000 | 0 | All |
+| Exact | 2,000 | 0 | 84% |
+| Exact, with two archives | 2,000 | 0 | 85% |
+| Up to 2 s wrong | 2,000 | 0 | 79% |
+| 30 h wrong in two of five leaders | 2,000 | 0 | 72% |
+| 40 s or 10 min wrong in half of the leaders | 2,000 | 0 | 51% |
 
 With the first oracle, 0.5.0's rules gave another time's state in 13 of 300 seeds with clocks 30 h wrong, and in 7 after two fixes. They restored 77% of the targets with exact clocks, and 59% with wrong ones.
 The faults and targets have changed since, so the shares are not strictly comparable.
 
 Seeds with wrong clocks start at cluster version 6. Before it, 2 of 150 restored a time that the clock had skipped; 0.5.0 has no rule for those either.
 
-MUTATIONS
+Fourteen rules were switched off in turn, by hand. CI's 16 seeds and the older tests caught eight, so the other six got scripts in `clock_script_test.go`, which catch them.
 
 ## Wrong guesses
 

@@ -28,21 +28,9 @@ Five runs of 100 to 260 s at f209d45f found no difference. One transaction that 
 
 - A repeated keyed transaction that inserted a serial key got 23Q01 instead of its first result.
 - `CREATE DATABASE` through an upgraded follower sent a frame that a leader of 0.5.0 could not decode.
-<<<<<<< Updated upstream
 - The `COMMIT` of a paused holder of an advisory lock got 57014 instead of 55000.
 - Waits for a dead holder's lock lasted 21 s, because each new leader restarts the lease of 10 s. The manual now says so.
-
-## Open
-
-- `identity/earlier_tokens.go` still handles tokens without a lineage file, tokens of 0.4.0 without a progress file, and the file of incarnation starts. Their tests were deleted with the former-host records, and no replacement was found.
-=======
 - The tests of tokens without a lineage or progress file, and of the starts file, had been deleted. `earlier_tokens_test.go` has them again.
-
-## Open
-
-1. A client holds an advisory lock on the leader and writes in a transaction, and that node pauses for over 10 s. Its `COMMIT` gets 57014, where the manual says 55000. Nothing commits.
-2. After a lock's holder was killed and leader changes followed, waits for the lock lasted up to 21 s. The manual says 10 s.
->>>>>>> Stashed changes
 
 ## Not tested
 

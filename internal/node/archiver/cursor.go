@@ -57,8 +57,9 @@ func (s *session) listOtherArchiveEnds() []uint64 {
 	cursors := s.source.ListCursors()
 	for _, cursor := range slices.Backward(cursors) {
 		isListed := slices.ContainsFunc(s.listedHistories, func(history *archive.History) bool { return history.GetKey() == cursor.HistoryKey })
-		if cursor.ArchivedIndex > 0 && cursor.HistoryKey != s.history.GetKey() && !isListed {
-			return slices.Compact([]uint64{cursor.ArchivedIndex, max(cursor.ClaimedIndex-1, cursor.ArchivedIndex), cursor.ClaimedIndex})
+		if cursor.ClaimedIndex > 0 && cursor.HistoryKey != s.history.GetKey() && !isListed {
+			ends := []uint64{cursor.ArchivedIndex, max(cursor.ClaimedIndex-1, cursor.ArchivedIndex), cursor.ClaimedIndex}
+			return slices.DeleteFunc(slices.Compact(ends), func(index uint64) bool { return index == 0 })
 		}
 	}
 	return s.listReportedEnds()

@@ -26,15 +26,20 @@ func TestPreviousArchiveIsLinkedOnlyIfItsLastEntryMatches(t *testing.T) {
 }
 
 func TestURLChangeWithARebootOfEveryHostLeavesNoGap(t *testing.T) {
-	f := newHistoryFixture(t)
-	previous := f.options.Archive
-	store, err := objectstore.Open("file://" + t.TempDir())
-	require.NoError(t, err)
-	f.options.Archive = archive.New(store, nil)
-	f.advanceCommit(t, 20)
-	require.NoError(t, f.newSession("4567").openHistory(t.Context()))
-	_, err = f.options.Archive.SelectHistoryWithPrevious(t.Context(), previous, "", archive.Target{Index: 15})
-	require.NoError(t, err)
+	// The cursor of the first upload has no archived index, and that of an idle cluster claims one entry more than it may have stored.
+	for _, indexes := range [][2]uint64{{testArchivedIndex, testArchivedIndex}, {0, testArchivedIndex}, {0, testArchivedIndex + 1}, {testArchivedIndex, 14}} {
+		f := newHistoryFixture(t)
+		f.source.cursors[0].ArchivedIndex, f.source.cursors[0].ClaimedIndex, f.source.firstIndex = indexes[0], indexes[1], testArchivedIndex
+		previous := f.options.Archive
+		store, err := objectstore.Open("file://" + t.TempDir())
+		require.NoError(t, err)
+		f.options.Archive = archive.New(store, nil)
+		f.advanceCommit(t, 20)
+		require.NoError(t, f.newSession("4567").openHistory(t.Context()))
+		if _, err = f.options.Archive.SelectHistoryWithPrevious(t.Context(), previous, "", archive.Target{Index: 15}); err != nil {
+			t.Errorf("cursor with indexes %v: %v", indexes, err)
+		}
+	}
 }
 
 func TestHistoryIsContinuedAfterALeaderWithAnotherArchive(t *testing.T) {

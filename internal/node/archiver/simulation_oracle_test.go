@@ -110,6 +110,11 @@ func (s *simulation) isRightAt(page []byte, instant time.Time) bool {
 		return true
 	}
 	moments := s.listMoments(instant)
+	for offset, span := range s.clockSpans { // A clock that left no trace looks like the one before it.
+		if moment := instant.Add(-s.clockSpans[max(offset-1, 0)].offset); span.isUnwitnessed && moment.After(span.start) && moment.Before(span.end) {
+			moments = append(moments, moment)
+		}
+	}
 	for _, log := range s.listLogs() {
 		for _, entry := range log.entries {
 			if entry.trueTime.Sub(instant).Abs() < s.config.maxSkew {
