@@ -25,6 +25,8 @@ type lockCollection struct {
 	freeingTables []*rowchange.Table
 	// freedValues holds the locks of the unique values that rows have given up.
 	freedValues []rowlock.Key
+	// parentValues holds the locks of the values to which rows have started to refer. It needs StartChangeLog.
+	parentValues []rowlock.Key
 	// skippingQuery is set while a query with SKIP LOCKED runs.
 	skippingQuery *lockingState
 	policy        WaitPolicy
@@ -122,7 +124,11 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 		}),
 		s.Changes.VisitFormerParentValues(change, func(key rowlock.Key) { addShared(getFormerParentKey(key)) }),
 		s.Changes.VisitUniqueValues(change, rowchange.New, true, addExclusive),
-		s.Changes.VisitParentValues(change, addShared))
+		s.Changes.VisitParentValues(change, func(key rowlock.Key) {
+			if addShared(key); s.isLoggingChanges() && len(s.locks.parentValues) < maxConflictingRowCount {
+				s.locks.parentValues = append(s.locks.parentValues, key)
+			}
+		}))
 	if hasFreedValue && !slices.Contains(s.locks.freeingTables, change.Table) {
 		s.locks.freeingTables = append(s.locks.freeingTables, change.Table)
 	}
@@ -133,6 +139,15 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 		err = s.Changes.VisitUniqueValues(change, rowchange.Old, false, func(key rowlock.Key) { s.locks.firstRowValues = append(s.locks.firstRowValues, key) })
 	}
 	s.locks.isIncomplete = s.locks.isIncomplete || err != nil
+}
+
+// OmitParentLocks removes from ChangedRows the locks of the parents to which rows have started to refer.
+func (s *Session) OmitParentLocks() {
+	slices.Sort(s.locks.parentValues)
+	s.ChangedRows.Others = slices.DeleteFunc(s.ChangedRows.Others, func(request rowlock.Request) bool {
+		_, isParent := slices.BinarySearch(s.locks.parentValues, request.Key)
+		return isParent && request.Mode == rowlock.ModeShared
+	})
 }
 
 // getFreedValuesKey returns the lock that is held while the row with rowKey gives up a unique value. Unlike the other
@@ -220,7 +235,7 @@ func (r *scriptRun) deliverLockedRows(statement *preparedStatement) error {
 	if err == nil && statement.isLast {
 		r.deliveryError = r.results.BeginRows(statement.columns)
 	}
-	for index := 0; index < len(locking.sources) && row != nil; index++ {
+	for index := range locking.sources {
 		if table := locking.sources[index].table; !s.isPrivateTable(table.Name) {
 			s.ChangedRows.AddOther(rowlock.GetRowShareRequest(table.GetLockKey()))
 		}

@@ -47,7 +47,7 @@ func resetKeys[Key any](keys []Key) []Key {
 // ClearChangedRows empties ChangedRows.
 func (s *Session) ClearChangedRows() {
 	s.ChangedRows = rowlock.ChangeSet{Keys: resetKeys(s.ChangedRows.Keys), Others: resetKeys(s.ChangedRows.Others)}
-	s.locks = lockCollection{firstRowValues: s.locks.firstRowValues[:0], freedValues: resetKeys(s.locks.freedValues)}
+	s.locks = lockCollection{firstRowValues: s.locks.firstRowValues[:0], freedValues: resetKeys(s.locks.freedValues), parentValues: resetKeys(s.locks.parentValues)}
 }
 
 func hashTableName(table string) rowlock.Key { return rowlock.Key(xxh3.HashString(table)) }

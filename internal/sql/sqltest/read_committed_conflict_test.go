@@ -79,3 +79,34 @@ func TestKnownBugLargeTransactionCannotResumeUnderAnotherLeader(t *testing.T) {
 	}
 	require.KnownBug(t, "read-committed-6", violation)
 }
+
+func TestMissingParentOfADeferredKeyMayComeFromAnotherTransaction(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	d := node.CreateDatabase("shop", "CREATE TABLE parent (id int PRIMARY KEY)", "CREATE TABLE child (parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+	for _, test := range []struct {
+		// Each step runs in the transaction, or with the prefix "!" outside of it.
+		steps   []string
+		commits bool
+	}{
+		{[]string{"!INSERT INTO parent VALUES (9)"}, true},
+		{[]string{"!INSERT INTO parent VALUES (9)", "SELECT * FROM child, parent", "!DELETE FROM parent"}, false},
+		{[]string{"!INSERT INTO parent VALUES (9)", "DELETE FROM child WHERE parent IN (SELECT id FROM parent)", "!DELETE FROM parent"}, true},
+		{[]string{"!INSERT INTO parent VALUES (9)", "DELETE FROM parent"}, false},
+	} {
+		transaction := node.beginReadCommitted()
+		transaction.runPostgres(d, "INSERT INTO child VALUES (9)")
+		for _, step := range test.steps {
+			if sql, isOutside := strings.CutPrefix(step, "!"); !isOutside {
+				transaction.runPostgres(d, sql)
+			} else if isWaiting, _ := node.startCall(func() string { return d.MustRun(sql) }); isWaiting {
+				t.Fatalf("%q: %s waits for the transaction", test.steps, sql)
+			}
+		}
+		if err := transaction.commitToNode(); (err == nil) != test.commits || err != nil && !strings.Contains(err.Error(), "child_parent_fkey") {
+			t.Errorf("%q: the commit returned %v, expected success = %t", test.steps, err, test.commits)
+		}
+		requireEqual(t, d.MustRun("SELECT count(*) FROM child WHERE parent NOT IN (SELECT id FROM parent)"), "0")
+		d.MustRun("TRUNCATE parent, child")
+	}
+}

@@ -13,10 +13,11 @@ func TestTableLocksConflictAsInPostgreSQL(t *testing.T) {
 		"CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'")
 	// Each character says whether the statement waits for the mode at its index.
 	conflicts := map[string]string{
-		"SELECT 1 FROM item FOR UPDATE":       "......XX",
-		"SELECT 1 FROM item FOR KEY SHARE":    "......XX",
-		"UPDATE item SET code = 2":            "....XXXX",
-		"ALTER TABLE item ADD COLUMN tag int": "XXXXXXXX",
+		"SELECT 1 FROM item FOR UPDATE":                                                      "......XX",
+		"SELECT 1 FROM item FOR KEY SHARE":                                                   "......XX",
+		"SELECT 1 FROM item WHERE id = 2 FOR UPDATE":                                         "......XX",
+		"UPDATE item SET code = 2":                                                           "....XXXX",
+		"ALTER TABLE item ADD COLUMN tag int":                                                "XXXXXXXX",
 		"CREATE TRIGGER keep BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION keep_row()": "..XXXXXX",
 		"ALTER TABLE other ADD FOREIGN KEY (id) REFERENCES item":                             "..XXXXXX",
 		"CREATE TABLE child (id int REFERENCES item)":                                        "..XXXXXX",

@@ -162,10 +162,7 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 	run.observed = writer.Observation{
 		UnixMilliseconds: environment.UnixMilliseconds, Ordinal: environment.Ordinal, Digest: connection.digester.Digest(), LastInsertID: run.outcome.LastInsertID,
 	}
-	// Applied rows can count violations only if that makes no foreign key repeat a logged change.
-	changesViolations, canApplyViolations := s.CountDeferredViolations() != violationCount, !s.HasIndirectChange() && !s.WritesPrivateTable()
-	t.describeAttemptLocked(&run, changesViolations && !canApplyViolations)
-	run.observed.ChangesViolations = changesViolations && canApplyViolations
+	t.describeSuccessLocked(&run, s.CountDeferredViolations()-violationCount)
 	if !run.isWrite || run.needsSerializable {
 		discardChanges()
 		return run, nil
@@ -174,6 +171,19 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 		return run, connection.Suspend(&t.suspended)
 	}
 	return run, nil
+}
+
+// describeSuccessLocked is describeAttemptLocked for a run that has added addedViolationCount violations of deferred
+// foreign keys. That count is negative if it has resolved some.
+func (t *Transaction) describeSuccessLocked(run *attempt, addedViolationCount int32) {
+	s := t.connection.Session
+	// Applied rows can count violations only if that makes no foreign key repeat a logged change.
+	canCountViolations := !s.HasIndirectChange() && !s.WritesPrivateTable()
+	if addedViolationCount > 0 && canCountViolations { // Another transaction may add the missing parent. The commit checks them all.
+		s.OmitParentLocks()
+	}
+	t.describeAttemptLocked(run, addedViolationCount != 0 && !canCountViolations)
+	run.observed.CountsViolations = canCountViolations && (addedViolationCount != 0 || t.readCommitted.countsViolations)
 }
 
 // handleFailureLocked follows a run that has returned err or a failed outcome, and returns the error of the attempt.

@@ -50,7 +50,7 @@ func appendObservation(buffer []byte, observed *writer.Observation, isolation se
 	counters := &observed.Counters
 	buffer = codec.AppendInt(codec.AppendUint(buffer, uint64(observed.Repetition)), int64(observed.Ordinal))
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, counters.LastInsertID), counters.Changes), counters.TotalChanges)
-	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, counters.HasLastInsertID), counters.HasChanges), observed.ChangesViolations)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, counters.HasLastInsertID), counters.HasChanges), observed.CountsViolations)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(observed.FirstPrivateStorage)), observed.RowHash)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, observed.Changes), uint64(len(observed.Locks)))
 	for _, request := range observed.Locks {
@@ -70,7 +70,7 @@ func readRepetition(reader *codec.Reader, observed *writer.Observation) {
 	observed.Counters = sqlite.Counters{
 		LastInsertID: reader.ReadInt(), Changes: reader.ReadInt(), TotalChanges: reader.ReadInt(), HasLastInsertID: reader.ReadBool(), HasChanges: reader.ReadBool(),
 	}
-	observed.ChangesViolations = reader.ReadBool()
+	observed.CountsViolations = reader.ReadBool()
 	observed.FirstPrivateStorage, observed.RowHash, observed.Changes = uint32(reader.ReadUint()), reader.ReadUint(), reader.ReadBytes()
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		if key, mode := reader.ReadUint(), reader.ReadUint(); mode < uint64(len(loggedModes)) {

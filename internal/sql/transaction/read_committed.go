@@ -38,8 +38,10 @@ type readCommitted struct {
 	pendingIncrements []int
 	// hasUnloggedUpgrade says that an imported log would have increments as pending that no longer are.
 	hasUnloggedUpgrade bool
-	savepoints         []savepoint
-	lockCount          int
+	// countsViolations says that a logged statement does. Its count may differ at the commit, so the later ones must count too.
+	countsViolations bool
+	savepoints       []savepoint
+	lockCount        int
 	catchUp
 	writeSetState
 
@@ -184,6 +186,7 @@ func (t *Transaction) repeatOnLatestLocked() error { return cmp.Or(t.advanceLock
 func (t *Transaction) recordEntry(index int, duration time.Duration) {
 	r, observed := &t.readCommitted, &t.log.Observations[index]
 	r.lockCount += len(observed.Locks)
+	r.countsViolations = r.countsViolations || observed.CountsViolations
 	r.hasUnloggedUpgrade = r.hasUnloggedUpgrade && !dependsOnIncrements(observed.Repetition)
 	if observed.Repetition == writer.RepeatIncrement {
 		r.pendingIncrements, r.hasUnlockedRows = append(r.pendingIncrements, index), true

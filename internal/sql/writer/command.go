@@ -44,8 +44,8 @@ type Observation struct {
 	RowLimit  uint64
 	Digest    uint64
 	HasFailed bool
-	// ChangesViolations says that Changes add or resolve violations of deferred foreign keys.
-	ChangesViolations bool
+	// CountsViolations says that Changes may add or resolve violations of deferred foreign keys.
+	CountsViolations bool
 	// LastInsertID is 0 unless the client received it.
 	LastInsertID int64
 	Rowids       rowid.Log

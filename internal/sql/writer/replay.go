@@ -106,7 +106,7 @@ func (d *Digester) ReplayTransaction(connection *session.Session, command *Comma
 		if observed.Repetition == RepeatInsertion || observed.Repetition == RepeatChanges ||
 			observed.FirstPrivateStorage != 0 && !fillsTable && observed.FirstPrivateStorage == connection.GetFirstPrivateStorage() {
 			applyChanges := connection.ApplyChanges
-			if observed.ChangesViolations {
+			if observed.CountsViolations {
 				applyChanges = connection.ApplyViolatingChanges
 			}
 			if err := applyChanges(statement, &environment, observed.Changes); err != nil {
