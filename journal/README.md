@@ -10,7 +10,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [allocation](decisions/allocation.md) | Allocation on the request path | current |
 | [application-survey](decisions/application-survey.md) | Application stacks on a PostgreSQL database | current |
 | [archive-ownership](decisions/archive-ownership.md) | Who may write a history | current |
-| [archive-simulation](decisions/archive-simulation.md) | The archiver runs against a simulated cluster with faulty clocks | in progress |
+| [archive-periods](decisions/archive-periods.md) | The archive stores the facts that it inferred from clocks and tmpfs | current |
+| [archive-simulation](decisions/archive-simulation.md) | The archiver runs against a simulated cluster with faulty clocks | current |
 | [archive](decisions/archive.md) | Continuous backup | current |
 | [background-work](decisions/background-work.md) | Background work beside the main job | current |
 | [batched-reads](decisions/batched-reads.md) | Batched reads, and checkpoints that read nothing | current |
@@ -27,6 +28,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [cluster-creation](decisions/cluster-creation.md) | Creating a cluster, and what no node can detect | current |
 | [cold-start-databases](decisions/cold-start-databases.md) | Voters without a database | current |
 | [commit-path](decisions/commit-path.md) | What a transaction costs the leader | current |
+| [commit-times](decisions/commit-times.md) | Commits take the median of the voters' clocks | current |
 | [connection-reuse](decisions/connection-reuse.md) | Opening fewer SQLite instances | current |
 | [consensus-core](decisions/consensus-core.md) | Our own consensus core | current |
 | [consensus-regression-tests](decisions/consensus-regression-tests.md) | Do the tests of consensus fail without their fixes? | review of an earlier release |
@@ -95,6 +97,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [postgres-partitions](decisions/postgres-partitions.md) | Partitions, inheritance and exclusion constraints | current |
 | [postgres-privileges](decisions/postgres-privileges.md) | Privileges in PostgreSQL databases | current |
 | [postgres-protocol](decisions/postgres-protocol.md) | PostgreSQL protocol: one request for each transaction | current |
+| [postgres-real-schemas](decisions/postgres-real-schemas.md) | The schemas of real applications | current |
 | [postgres-regression](decisions/postgres-regression.md) | PostgreSQL's regression files, and what they made us build | current |
 | [postgres-rewrites](decisions/postgres-rewrites.md) | Query rewrites for PostgreSQL databases | current |
 | [postgres-routines](decisions/postgres-routines.md) | Functions and triggers: an interpreter between statements | current |
@@ -174,9 +177,9 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [archive11-4](bugs/archive11-4.md) | a clock that is corrected after a cold start selects the former history | closed |
 | [archive14-1](bugs/archive14-1.md) | a second cold start hides a corrected clock from `restore --time` | closed |
 | [archive14-2](bugs/archive14-2.md) | checkpoints of a slow clock add later writes to `restore --time` | closed |
-| [archive14-3](bugs/archive14-3.md) | a change of the archive's URL with a reboot of every host leaves a gap | open |
-| [archive14-4](bugs/archive14-4.md) | leaders that alternate between two archives leave a history without a successor | open |
-| [archive14-5](bugs/archive14-5.md) | a slow clock at `recover` shortens the period that `restore --time` refuses | open |
+| [archive14-3](bugs/archive14-3.md) | a change of the archive's URL with a reboot of every host leaves a gap | closed |
+| [archive14-4](bugs/archive14-4.md) | leaders that alternate between two archives leave a history without a successor | closed |
+| [archive14-5](bugs/archive14-5.md) | a slow clock at `recover` shortens the period that `restore --time` refuses | closed |
 | [archive3-1](bugs/archive3-1.md) | a long write that renamed a table lost its row of `sqlite_sequence` | closed |
 | [archive3-2](bugs/archive3-2.md) | images from before `quorate recover` serve the old state | closed |
 | [archive3-3](bugs/archive3-3.md) | a restart of all processes after a reimage during an archive outage loses the unarchived log | closed |
@@ -269,7 +272,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [core-6](bugs/core-6.md) | `sqltest` hung once under the race detector | closed |
 | [core-7](bugs/core-7.md) | a node can exceed `--memory-mib` | not reproduced |
 | [core-8](bugs/core-8.md) | four leader changes suspended a cleanup until an operator ran `VACUUM` | closed |
-| [core-9](bugs/core-9.md) | a large archive can be unrestorable while its status is healthy | partly open |
+| [core-9](bugs/core-9.md) | a large archive can be unrestorable while its status is healthy | open for damage beyond the parity |
 | [core15-1](bugs/core15-1.md) | the Go client repeated a write after a recovery and a restore | closed |
 | [core15-2](bugs/core15-2.md) | a complete disk with a shortened lineage of 64 counted as wiped | closed |
 | [core17-1](bugs/core17-1.md) | a relayed libSQL call that times out on a paused owner keeps its row locks | open |

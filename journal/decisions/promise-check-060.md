@@ -22,7 +22,7 @@ constraints, index builds, batched statements and `VACUUM`, up to three in one t
 usually the leader, was killed, wiped, paused or stopped, or all were killed. Each committed step also ran on PostgreSQL 18, and the row counts and the tables were compared. At the end the driver checked
 the integrity, the replicas and the archive, restored two times into the cluster, and compared the tables and the mirror after each.
 
-Five runs of 100 to 260 s at f209d45f found no difference. One transaction that built an index and updated half of the table took 68 s, because it started again under each of eight leaders.
+Five runs of 100 to 260 s at f209d45f, and five on later commits, found no difference. A transaction that updates rows and then alters their table deadlocked with the clients up to 82 times in a run; PostgreSQL has that deadlock too. One transaction that built an index and updated half of the table took 68 s, because it started again under each of eight leaders.
 
 ## Fixed
 
