@@ -275,7 +275,7 @@ func requireComparable(t *types.Type, kind string) {
 	if element.Element != nil {
 		element = element.Element.GetBase()
 	}
-	if element == types.JSON || element == types.Void || kind == "ordering" && (element == types.XID || element == types.CID) {
+	if element == types.JSON || element == types.XML || element == types.Lquery || element == types.Void || kind == "ordering" && (element == types.XID || element == types.CID) {
 		fail(sqlstate.UndefinedFunction, "could not identify an %s operator for type %s", kind, t)
 	}
 }
