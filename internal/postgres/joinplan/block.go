@@ -159,8 +159,17 @@ func (b block) listDependentTables(g *graph, terms []ir.Expr, dialect Dialect) (
 			tables = append(tables, newTable(source, own, dialect))
 		}
 	}
-	for _, join := range g.leftJoins {
-		addTable(join.Right, join.Condition)
+	addSubquery := func(q *ir.Query) {
+		if s := q.Select; s != nil && len(s.From) == 1 {
+			addTable(s.From[0], s.Where)
+		}
+	}
+	for _, join := range g.laterJoins {
+		if source, _ := join.Right.(*ir.Source); source != nil && source.IsLateral && source.Query != nil {
+			addSubquery(source.Query)
+		} else {
+			addTable(join.Right, join.Condition)
+		}
 	}
 	roots := slices.Clip(terms)
 	if b.query == nil {
@@ -172,9 +181,7 @@ func (b block) listDependentTables(g *graph, terms []ir.Expr, dialect Dialect) (
 	}
 	walker := ir.Walker{VisitExpr: func(expression ir.Expr) bool {
 		if subquery, isSubquery := expression.(*ir.Subquery); isSubquery {
-			if s := subquery.Source.Query.Select; s != nil && len(s.From) == 1 {
-				addTable(s.From[0], s.Where)
-			}
+			addSubquery(subquery.Source.Query)
 		}
 		return true
 	}}

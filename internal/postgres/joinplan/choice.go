@@ -217,7 +217,7 @@ func (c *Candidate) listTerms() []ir.Expr {
 // addTemporaryCandidate adds a copy of the first candidate whose indexes serve only a part of the keys of a join.
 func (c *Choice) addTemporaryCandidate(dialect Dialect) {
 	for _, original := range c.Candidates {
-		if original.endsEarly || original.semiJoin != nil {
+		if original.semiJoin != nil {
 			continue
 		}
 		for _, t := range c.block.listDependentTables(c.graph, original.listTerms(), dialect) {
@@ -228,7 +228,7 @@ func (c *Choice) addTemporaryCandidate(dialect Dialect) {
 	}
 	for _, original := range c.Candidates {
 		steps := slices.Concat(original.steps, original.dependents)
-		if position := slices.IndexFunc(steps, func(s step) bool { return s.residualKeys != nil }); position > 0 && !original.endsEarly && original.semiJoin == nil {
+		if position := slices.IndexFunc(steps, func(s step) bool { return s.residualKeys != nil }); position > 0 && original.semiJoin == nil {
 			candidate := *original
 			for _, s := range steps[position:] {
 				if s.residualKeys != nil {

@@ -14,13 +14,13 @@ const (
 	maxTermCount  = 48
 )
 
-// graph is a FROM clause with its WHERE, as inner joins of tables that are followed by left joins.
+// graph is a FROM clause with its WHERE, as inner joins of tables that are followed by left joins and lateral sources.
 type graph struct {
 	sources []*ir.Source
 	// terms holds the conditions of WHERE and of the inner joins.
 	terms []ir.Expr
-	// leftJoins have no Left.
-	leftJoins []ir.Join
+	// laterJoins have no Left.
+	laterJoins []ir.Join
 }
 
 // newGraph returns nil unless from has that form.
@@ -42,9 +42,12 @@ func newGraph(from []ir.FromItem, where ir.Expr) *graph {
 
 func (g *graph) addItem(item ir.FromItem) bool {
 	join, isJoin := item.(*ir.Join)
-	if !isJoin {
-		g.sources = append(g.sources, item.(*ir.Source))
-		return isStoredTable(item.(*ir.Source))
+	if source, _ := item.(*ir.Source); !isJoin && !isStoredTable(source) {
+		g.laterJoins = append(g.laterJoins, ir.Join{Kind: ir.JoinInner, Right: source})
+		return ir.GetUsage(source.Functions...).References(g.sources...) || source.Query != nil && source.Query.GetUsage().References(g.sources...)
+	} else if !isJoin {
+		g.sources = append(g.sources, source)
+		return true
 	}
 	left, right := join.Left, join.Right
 	switch join.Kind {
@@ -57,7 +60,7 @@ func (g *graph) addItem(item ir.FromItem) bool {
 		left, right = right, left
 	}
 	isAdded := g.addItem(left)
-	g.leftJoins = append(g.leftJoins, ir.Join{Kind: ir.JoinLeft, Right: right, Condition: join.Condition})
+	g.laterJoins = append(g.laterJoins, ir.Join{Kind: ir.JoinLeft, Right: right, Condition: join.Condition})
 	return isAdded
 }
 
@@ -77,7 +80,7 @@ func joinSources(sources []*ir.Source) ir.FromItem {
 // buildFrom returns the FROM clause of g with its sources in the given order.
 func (g *graph) buildFrom(sources []*ir.Source) []ir.FromItem {
 	item := joinSources(sources)
-	for _, join := range g.leftJoins {
+	for _, join := range g.laterJoins {
 		join.Left = item
 		item = &join
 	}
@@ -123,7 +126,7 @@ func newSemiJoin(term ir.Expr, outer []*ir.Source, dialect Dialect) *semiJoin {
 	}
 	selection := exists.Source.Query.Select
 	inner := newGraph(selection.From, selection.Where)
-	if inner == nil || inner.leftJoins != nil || len(listFilters(inner.terms, slices.Concat(outer, inner.sources))) < len(inner.terms) {
+	if inner == nil || inner.laterJoins != nil || len(listFilters(inner.terms, slices.Concat(outer, inner.sources))) < len(inner.terms) {
 		return nil
 	}
 	semi := &semiJoin{term: term, inner: inner, membership: membership, tables: newTables(inner.sources, inner.terms, dialect)}

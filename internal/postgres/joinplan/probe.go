@@ -17,6 +17,8 @@ const (
 	buildBudgetParameter
 	// traceBudgetParameter applies to rows that the probe itself joins, at a far higher cost than counting them.
 	traceBudgetParameter
+	// sampleBudgetParameter applies to the searches for a few rows.
+	sampleBudgetParameter
 	lastRowParameter
 )
 
@@ -27,7 +29,7 @@ func GetFirstBudget(goalRowCount int64) int64 { return 256 + 2*goalRowCount }
 // and goalRowCount is the sum of the limit and the offset, or 1 without them.
 func AppendBudget(parameters []query.Value, budget, goalRowCount int64) []query.Value {
 	return append(parameters, query.NewInteger(budget), query.NewInteger(4*budget), query.NewInteger(budget/2),
-		query.NewInteger(max(budget/4, GetFirstBudget(goalRowCount))), query.NewInteger(max(goalRowCount-1, 0)))
+		query.NewInteger(max(budget/4, GetFirstBudget(goalRowCount))), query.NewInteger(max(budget/16, 512)), query.NewInteger(max(goalRowCount-1, 0)))
 }
 
 func (c *Choice) newParameter(number int) ir.Expr {
@@ -137,7 +139,13 @@ func (c *Candidate) buildProbe() *ir.Query {
 	}
 	test := requireAll(tests)
 	if c.endsEarly {
-		var goalTests []ir.Expr
+		var goalTests, served []ir.Expr
+		for _, s := range slices.Concat(c.choice.singles, c.steps) {
+			served = append(served, s.served...)
+		}
+		for _, s := range c.dependents { // The goal tests do not count the rows that these searches read.
+			goalTests = append(goalTests, c.buildSampleTest(c.steps, served, s, 16, c.choice.newParameter(sampleBudgetParameter)))
+		}
 		for _, order := range c.choice.goal.orders {
 			goalTests = append(goalTests, c.listGoalTests(order)...)
 		}
@@ -239,7 +247,13 @@ func (c *Candidate) buildTemporaryProbes(earlier []step, last step) (probe, prec
 	for _, source := range c.Hints.Temporary {
 		tests = append(tests, hasAtMost(source, nil, c.choice.newParameter(buildBudgetParameter)))
 	}
-	sources := listStepSources(slices.Concat(c.choice.singles, earlier))
+	filters := listFilters(c.choice.graph.terms, listStepSources(slices.Concat(c.choice.singles, earlier)))
+	isSelective := c.buildSampleTest(earlier, filters, last, sampledRowCount, newCount(sampledRowCount*maxRowsPerSearch))
+	return newQuery(nil, nil, requireAll(tests)), newQuery(nil, nil, ir.NewLogical(ir.Not, isSelective))
+}
+
+// buildSampleTest returns the test that last finds at most maxCount rows for the first rows of earlier that meet filters.
+func (c *Candidate) buildSampleTest(earlier []step, filters []ir.Expr, last step, sampledRowCount int64, maxCount ir.Expr) ir.Expr {
 	var values, terms []ir.Expr
 	var calls []*ir.Call
 	for _, l := range last.path.lookups {
@@ -251,12 +265,11 @@ func (c *Candidate) buildTemporaryProbes(earlier []step, last step) (probe, prec
 			terms = append(terms, l.term)
 		}
 	}
-	sample := newQuery(joinSources(sources), listFilters(c.choice.graph.terms, sources), values...)
+	sample := newQuery(joinSources(listStepSources(slices.Concat(c.choice.singles, earlier))), filters, values...)
 	sample.Limit = newCount(sampledRowCount)
 	rows := newDerivedSource(sample)
 	for index, call := range calls {
 		call.Arguments[slices.Index(call.Arguments, values[index])] = rows.NewRef(index)
 	}
-	isSelective := hasAtMost(joinSources([]*ir.Source{rows, last.source}), terms, newCount(sampledRowCount*maxRowsPerSearch))
-	return newQuery(nil, nil, requireAll(tests)), newQuery(nil, nil, ir.NewLogical(ir.Not, isSelective))
+	return hasAtMost(joinSources([]*ir.Source{rows, last.source}), terms, maxCount)
 }

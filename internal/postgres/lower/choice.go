@@ -13,7 +13,7 @@ const (
 	budgetGrowth = 4
 	lastBudget   = 1 << 18
 	// From firstTemporaryBudget on, a temporary index competes if a join would otherwise take quadratic time.
-	firstTemporaryBudget, lastTemporaryBudget = 1 << 14, 1 << 36
+	firstTemporaryBudget, lastTemporaryBudget = 1 << 12, 1 << 36
 )
 
 var joinplanDialect = joinplan.Dialect{SplitCondition: splitCondition, IsBindable: isBindable}

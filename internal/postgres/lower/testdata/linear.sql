@@ -86,3 +86,8 @@ SELECT count(*) FROM a LEFT JOIN jobs ON state = 'done' AND queued + 0 = a.k;
 SELECT count(*) FROM a LEFT JOIN keyed ON day > '2000-01-01' AND state = a.t;
 SELECT count(*) FROM a LEFT JOIN LATERAL (SELECT a.j + b.k AS total, b.t FROM b) x ON x.t = a.t;
 SELECT count(*) FROM a, b JOIN LATERAL (VALUES (a.id), (-1)) v (x) ON b.id = v.x;
+SELECT count(*) FROM jobs a JOIN jobs b ON a.state = b.state AND a.id + 1 = b.id + b.priority;
+SELECT count(*) FROM jobs a WHERE NOT EXISTS (SELECT FROM jobs b WHERE a.state = b.state AND a.id + 1 = b.id + b.priority);
+SELECT id FROM jobs a WHERE EXISTS (SELECT FROM jobs b WHERE a.state = b.state AND a.id - 1990 = b.id + b.priority) ORDER BY id LIMIT 3;
+SELECT count(*) FROM jobs a, LATERAL (SELECT id FROM jobs b WHERE a.state = b.state AND a.id = b.id + b.priority) s;
+UPDATE jobs a SET priority = (SELECT count(*) FROM jobs b WHERE a.state = b.state AND a.id = b.id + b.priority);
