@@ -8,6 +8,7 @@ import (
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 	"quorate/internal/sql/sqlstate"
@@ -295,7 +296,7 @@ func renderCase(r *renderer, node *ir.Case) string {
 func renderRowComparison(r *renderer, node *ir.RowComparison) string {
 	var left, right []string
 	for _, pair := range node.Pairs {
-		if pair = unifyTimeTypes(pair); pair.Function.Native == "" {
+		if pair = optimize.UnifyTimeTypes(pair); pair.Function.Native == "" {
 			refuseFeature("ordering rows by a field of type %s and one of type %s", pair.Operator.Left, pair.Operator.Right)
 		}
 		leftSQL, rightSQL := renderOperands(r, pair)

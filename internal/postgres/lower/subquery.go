@@ -57,7 +57,7 @@ func splitMembershipTest(node *ir.Subquery) (pairs []*ir.Call, keyword string) {
 		if !isCall {
 			return nil, ""
 		}
-		pair = unifyTimeTypes(pair)
+		pair = optimize.UnifyTimeTypes(pair)
 		if pairs, keyword = append(pairs, pair), getMembershipKeyword(pair, node.Kind == ir.SubqueryAll); keyword == "" {
 			return nil, ""
 		}

@@ -83,13 +83,6 @@ func newComparison(name string, left, right ir.Expr) *ir.Call {
 	return &ir.Call{Typed: ir.NewTyped(types.Bool), Function: operator.Function, Operator: operator, Arguments: []ir.Expr{left, right}}
 }
 
-// timeTypes lists the types whose mixed comparisons convert an operand to the later of the two.
-var timeTypes = []*types.Type{types.Date, types.Timestamp, types.Timestamptz}
-
-func castTime(value ir.Expr, target *types.Type) ir.Expr {
-	return &ir.Cast{Typed: ir.NewTyped(target), Operand: value, Method: ir.CastFunction, Function: builtin.FindCast(value.GetType().Type, target).Function}
-}
-
 var (
 	commutedOperators = map[string]string{"=": "=", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 	// A date that is before or after a time is not after or before the date of that time.
@@ -103,7 +96,7 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 		return terms
 	}
 	narrow, wide := call.Arguments[0], call.Arguments[1]
-	narrowRank, wideRank := slices.Index(timeTypes, narrow.GetType().Type), slices.Index(timeTypes, wide.GetType().Type)
+	narrowRank, wideRank := slices.Index(optimize.TimeTypes, narrow.GetType().Type), slices.Index(optimize.TimeTypes, wide.GetType().Type)
 	if narrowRank < 0 || wideRank < 0 || ir.GetUsage(call).IsVolatile {
 		return terms
 	}
@@ -111,30 +104,13 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 		narrow, wide, name = wide, narrow, commutedOperators[name]
 	}
 	if column := ir.AsColumn(narrow); column != nil && column.Type == types.Date && (name == "=" || isIndexKeyAnywhere(column)) {
-		return append(terms, newComparison(dateBoundOperators[name], narrow, castTime(wide, types.Date)))
+		return append(terms, newComparison(dateBoundOperators[name], narrow, optimize.CastTime(wide, types.Date)))
 	}
 	// The comparison itself accepts a date beyond the range of timestamps, so a stored date is cast only for a join.
 	if name == "=" || ir.AsColumn(wide) != nil && (ir.AsColumn(narrow) == nil || isIndexKeyAnywhere(ir.AsColumn(wide))) {
-		return []ir.Expr{newComparison(name, castTime(narrow, wide.GetType().Type), wide)}
+		return []ir.Expr{newComparison(name, optimize.CastTime(narrow, wide.GetType().Type), wide)}
 	}
 	return terms
-}
-
-// unifyTimeTypes returns a comparison of two different time types as a native one, and any other call as it is.
-func unifyTimeTypes(call *ir.Call) *ir.Call {
-	if call.Operator == nil || call.Function.Native != "" || commutedOperators[call.Operator.Name] == "" && call.Operator.Name != "<>" {
-		return call
-	}
-	left, right := call.Arguments[0], call.Arguments[1]
-	switch leftRank, rightRank := slices.Index(timeTypes, left.GetType().Type), slices.Index(timeTypes, right.GetType().Type); {
-	case leftRank < 0 || rightRank < 0:
-		return call
-	case leftRank < rightRank:
-		left = castTime(left, timeTypes[rightRank])
-	default:
-		right = castTime(right, timeTypes[leftRank])
-	}
-	return newComparison(call.Operator.Name, left, right)
 }
 
 // isIndexKeyAnywhere reports whether column is a key of an index, in any position.
