@@ -10,7 +10,45 @@ release 0.5.0 lacks, so it has only totals. Unless stated, no request failed and
 1. Does the rated load hold at 26 GB, and how far is it from the floor? It needs five servers and two clients: one client cannot send it.
 2. Does work leave a machine that is slow in a real network? [Slow members](slow-members.md) has the answer.
 
-## Full size
+## Full size, on machines where the floor holds
+
+Five servers of 8 cores and four clients of 4, 25.8 GB, clients spread, default settings, and 600 s with 17 consecutive wipes, 12 of them of the leader. One run of 091aad1d with
+[delayed acknowledgements](spread-clients.md#packets). Before the load, the floor showed one client with 1.9 stolen cores of 4, and we exchanged that machine. **The rated load held**: no request failed, every audit passed,
+and there were exactly 12 elections. Ranges cover the four clients.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| The limit: the floor for 15 s, directly before | 7.0–8.0 / 10–11 | 20–26 / 24–29 | 34–41 / 37–44 |
+| The same directly afterwards | 4.7–5.4 / 6.8–7.4 | 11–48 / 14–51 | 21–70 / 22–71 |
+| **The rated load** | 7.4–7.7 / 13–14 | 24–33 / 42–50 | 42–91 / 74–104 |
+| Its 57 s with all voters, on one client | | 18 / 23 | |
+
+The median of the floor's eight p99s is 21 / 24, so the job took 1.2 / 1.8 times the limit. Against the floor's best client it took 2.1 / 2.9 times. The floor has no churn.
+
+| Stage | Leader: p50 | p99 | Followers: p50 | p99 | Best and worst follower's p99 |
+|---|---|---|---|---|---|
+| Queue | 0.12 | 4.0 | 0.07 | 3.5 | 1.6; 5.9 |
+| Read: confirmation | 4.4 | 13 | 5.0 | 18 | 13; 24 |
+| Read: execution | 0.02 | 0.87 | 0.03 | 1.3 | 0.69; 2.0 |
+| Write: forwarding, with the next two | | | 12 | 42 | 34; 44 |
+| Write: until sealed | 2.0 | 16 | | | |
+| Write: commit | 5.4 | 16 | | | |
+| Log sync | 0.36 | 2.8 | 0.40 | 4.3 | 2.5; 5.7 |
+| Page miss, 10,000 and 12,500 a second on each node | 0.01 | 1.0 | 0.01 | 0.91 | 0.51; 1.2 |
+
+| Cores of 8 | The node | The tunnel and the rest | Stolen | Idle |
+|---|---|---|---|---|
+| Each server | 3.4 to 3.7 | 1.5 | 0.1 to 0.3 | 2.5 to 2.6 |
+
+| A wipe, from the start of the process until it votes | Half | 90% | The last |
+|---|---|---|---|
+| s | 28.4 | 32.3 | 33.0 |
+
+**Requests wait for the network:** a typical read is two trips through the tunnel and 0.03 ms of SQL, and a typical write three, with 0.4 ms of sync and 2 ms at the writer. The slowest reads were those of the server
+whose host withheld up to 1.6 cores; it shed its clients three times. The slowest writes came mostly within 25 s of a leader's kill, while its successor also served the transfer, and had itself been wiped about two minutes earlier.
+They waited up to 16 ms for the writer; we did not separate its page misses from its window. The load took 245 s, the audit of the rows 17 s and that of the replicas 11 s.
+
+## Full size, the first run
 
 Five servers and two clients of 8 cores, 25.7 GB, clients spread, 310 s with two wipes. One run. The network is a user-space tunnel.
 
@@ -46,7 +84,7 @@ sync and 1.4 ms at the writer. The slowest are those of the machines with stolen
 The run starts in 9 s, against 12 to 48, and its rows are audited in 38 s, against 4 to 5 minutes. **Comparing the replicas takes
 226 s**, because each node hashes every row on one thread, and both clients asked for that. Now only the first does, which is not timed.
 
-## Full size, ten minutes
+## Full size, on starved machines
 
 Seven other machines, 25.8 GB, and eight consecutive wipes, four of them of the leader. One run of 2f5681b0. **The rated load did not hold, and neither did the floor.**
 Two servers lost 3.4 and 3.5 cores to their hosts, and the clients 0.9 and 1.3. No answer was wrong, and the audit passed.
