@@ -20,6 +20,8 @@ type Storage interface {
 	// ReadPages fills consecutive parts of destination. The operator that calls it reads about totalPageCount pages, which
 	// tells whether they are worth the eviction of others from a cache.
 	ReadPages(numbers []uint32, destination []byte, totalPageCount int) error
+	// PrefetchPages announces pages that ReadPages will read soon.
+	PrefetchPages(numbers []uint32)
 	// CheckCanceled returns an error once the statement must end.
 	CheckCanceled() *query.Error
 	NewTemporaryFile() File

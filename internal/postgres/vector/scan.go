@@ -103,6 +103,9 @@ func (s *Scan) scanLeaves(x *Execution, startTask func(*worker) (*tableReader, c
 		reader, consume := startTask(w)
 		leaves, err := tree.Descend(btree.Level{Pages: chunks[index], Height: level.Height}, rowids, 1<<31)
 		requireSuccess(err)
+		if len(leaves.Pages) > leavesPerRead {
+			x.storage.PrefetchPages(leaves.Pages)
+		}
 		for numbers := range slices.Chunk(leaves.Pages, leavesPerRead) {
 			requireSuccess(x.storage.ReadPages(numbers, reader.ReplacePages(len(numbers)), len(chunks)*len(leaves.Pages)))
 			reader.emitLeaves(w, len(numbers), consume)

@@ -24,6 +24,8 @@ type emptyStorage struct {
 
 func (emptyStorage) ReadPages([]uint32, []byte, int) error { return nil }
 
+func (emptyStorage) PrefetchPages([]uint32) {}
+
 func (emptyStorage) CheckCanceled() *query.Error { return nil }
 
 func (s emptyStorage) NewTemporaryFile() File { return sqlite.NewTemporaryFile(s.directory) }

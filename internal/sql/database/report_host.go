@@ -70,12 +70,20 @@ func (h *ReportHost) OpenStorage() (vector.Storage, error) {
 // reportStorage implements vector.Storage while the connection stays attached.
 type reportStorage struct{ connection *Connection }
 
-func (s reportStorage) ReadPages(numbers []uint32, destination []byte, totalPageCount int) error {
-	live, pages := s.connection.LivePages(), make([]pagestore.PageID, 0, 64)
+func (s reportStorage) locatePages(pages []pagestore.PageID, numbers []uint32) []pagestore.PageID {
 	for _, number := range numbers {
-		pages = append(pages, live.locatePage(number))
+		pages = append(pages, s.connection.LivePages().locatePage(number))
 	}
-	err := live.version.ScanPages(pages, destination, totalPageCount)
+	return pages
+}
+
+func (s reportStorage) PrefetchPages(numbers []uint32) {
+	s.connection.Version().PrefetchPages(s.locatePages(make([]pagestore.PageID, 0, len(numbers)), numbers))
+}
+
+func (s reportStorage) ReadPages(numbers []uint32, destination []byte, totalPageCount int) error {
+	var buffer [32]pagestore.PageID
+	err := s.connection.Version().ScanPages(s.locatePages(buffer[:0], numbers), destination, totalPageCount)
 	if s.connection.Config.Mode == session.ModeRead {
 		return err
 	}

@@ -57,3 +57,27 @@ func (v *Version) readAroundCache(pages []PageID, indexes []int, destination []b
 	s.counters.pageMisses.Add(int64(len(stored)))
 	return remaining
 }
+
+// PrefetchPages starts to load the uncached ones of pages into the kernel's cache, with merged requests.
+func (v *Version) PrefetchPages(pages []PageID) {
+	s := v.store
+	var keys []pageKey
+	for _, page := range pages {
+		if key := makePageKey(page.Space, page.Number); key.isWithin(v.pageCounts) && s.cache.findFrame(key, v.sequence).index == 0 {
+			keys = append(keys, key)
+		}
+	}
+	if keys == nil {
+		return
+	}
+	s.mutex.Lock()
+	base := v.base
+	base.pinCount++
+	s.mutex.Unlock()
+	defer s.unpinTable(base)
+	entries := make([]entry, len(keys))
+	for position, key := range keys {
+		entries[position], _ = s.findEntry(base, key, 0) // The read that needs the page reports an error.
+	}
+	base.prefetchBlocks(entries)
+}
