@@ -49,6 +49,9 @@ Seeds with wrong clocks start at cluster version 6. Before it, 2 of 150 restored
 
 Fourteen rules were switched off in turn, by hand. CI's 16 seeds and the older tests caught eight, so the other six got scripts in `clock_script_test.go`, which catch them.
 
+Another model checked `restore --time` on real processes, through the upgrade from 0.5.0, wipes, reboots and outages: all 372 times were exact, and none was refused. That run had no rollback,
+wrong clock or S3.
+
 ## Wrong guesses
 
 - The first oracle demanded the lost writes after any rollback. If they were never archived, a rollback looks like a power failure, and refusing would refuse every time inside an outage.
