@@ -104,6 +104,7 @@ type planner struct {
 	pendingWrites []*ir.CommonTable
 	// postponedDeletions have found their rows, and delete them in the last steps.
 	postponedDeletions []*stagedWrite
+	keyWrites          []keyWrite
 	// heldTriggers holds the AFTER triggers of the writes in WITH whose rows the next write reads.
 	heldTriggers []*StatementTriggers
 	// bufferedRows holds the results of the queries that have steps of their own.

@@ -57,6 +57,7 @@ func mustPostponeDeletion(p *planner, write *ir.Write) bool {
 
 func (w *stagedWrite) lowerPostponedDeletion() buffer {
 	w.addCountedSearch()
+	w.addOrphanChecks()
 	w.postponedDeletions = append(w.postponedDeletions, w)
 	return w.addFoundReturning()
 }

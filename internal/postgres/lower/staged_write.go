@@ -150,6 +150,13 @@ func matchSources(sources ...*ir.Source) func(ir.Expr) bool {
 
 // lowerStagedWrite returns the rows of RETURNING.
 func lowerStagedWrite(p *planner, write *ir.Write, options stagingOptions) buffer {
+	if mayBeOrphaned(p, write) {
+		options.keepsFormerRows = true
+		defer p.recordKeyWrite(write)
+	}
+	if mayOrphanRows(p, write) && (needsRowWrite(p, write, options.keepsFormerRows) || !mustPostponeDeletion(p, write)) {
+		refuseFeature(orphanFeature)
+	}
 	if needsRowWrite(p, write, options.keepsFormerRows) {
 		return lowerRowWrite(p, write, options)
 	}

@@ -19,7 +19,7 @@ func lowerMainWrite(p *planner, write *ir.Write) {
 	p.startWrite()
 	hasLaterWrites := len(p.pendingWrites) > 0
 	needsChange := (hasLaterWrites || slices.ContainsFunc(write.Returning, func(output ir.Expr) bool { return ir.Contains(output, ir.IsSubquery) })) && isReadLater(p, write)
-	if needsChange || hasLaterWrites || needsRowWrite(p, write, false) || !hasDirectReturning(write) || mayUpdateTwice(write) || hasSelfAction(p, write) {
+	if needsChange || hasLaterWrites || needsRowWrite(p, write, false) || !hasDirectReturning(write) || mayUpdateTwice(write) || hasSelfAction(p, write) || mayOrphanRows(p, write) {
 		lowerStagedWrite(p, write, stagingOptions{isMain: true, keepsFormerRows: needsChange})
 		return
 	}

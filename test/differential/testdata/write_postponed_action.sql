@@ -12,6 +12,14 @@ WITH u AS (UPDATE campaigns SET template_id = 1 WHERE template_id = 5) DELETE FR
 WITH u AS (UPDATE campaigns SET template_id = 6 WHERE id = 9) DELETE FROM templates WHERE id = 6 RETURNING name;
 WITH d AS (DELETE FROM templates WHERE id = 7 RETURNING id) INSERT INTO parts SELECT 99, id FROM d;
 DELETE FROM templates WHERE id = 8 RETURNING (SELECT count(*) FROM parts WHERE template_id = templates.id);
+INSERT INTO templates VALUES (20), (21), (22);
+UPDATE campaigns SET template_id = 20 WHERE id = 1;
+WITH d AS (DELETE FROM templates WHERE id = 20) UPDATE campaigns SET template_id = 1 WHERE template_id = 20;
+WITH u AS (INSERT INTO parts VALUES (50, 1) RETURNING id) DELETE FROM templates WHERE id + 29 IN (TABLE u);
+-- refused
+WITH d AS (DELETE FROM templates WHERE id = 22) UPDATE parts SET template_id = 22 WHERE id = 50;
+-- refused
+WITH u AS (INSERT INTO parts VALUES (51, 22) RETURNING template_id) DELETE FROM templates WHERE id IN (TABLE u);
 TABLE templates;
 TABLE campaigns;
 TABLE parts;
