@@ -8,5 +8,5 @@ Status: closed
 - **Fix:** a writer first creates `claims/FIRST_INDEX` conditionally, with the segment's end and a digest of all its entries. One that finds a claim which differs from its log begins a branch before it stores anything. A former leader's claim matches, and its successor completes that segment. A checkpoint uploads pages only after the log of their index.
 - **Limits:** the first writer keeps the history, and it may be the clone: a clone whose original has died is the same as a restart. A store without conditional writes, and a leader of 0.4.0, rely on the inspection as before.
 - **Considered:** naming segments by their first index. Earlier releases could not read that, and a listing would lose the times.
-- **Test:** `TestSecondWriterStoresNoEntryInTheHistory`, `TestLeaderCompletesTheSegmentThatAFormerLeaderClaimed`, `TestCreateKeepsAnExistingFile`, `TestS3ServerRefusesASecondCreate`.
+- **Test:** `TestSecondWriterStoresNoEntryInTheHistory`, `TestLeaderCompletesTheSegmentThatAFormerLeaderClaimed`, `TestCreateKeepsAnExistingFile`, `TestS3ServerRefusesASecondCreateAndReportsItsTime`.
 - **Cost:** one more request for each segment, or two a second under load. A checkpoint waits up to 0.5 s for the log in every 5 s.

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/harness/require"
 	"quorate/internal/storage/archive"
+	"quorate/internal/storage/pagestore"
 )
 
 // cloneSource has other entries after testArchivedIndex, in the same term.
@@ -67,3 +68,22 @@ func TestDamagedClaimIsReplaced(t *testing.T) {
 }
 
 func (*compactedSource) CountJobs() (startedCount, endedCount uint64) { return 0, 0 }
+
+// busyOriginalSource calls beforeExport while a session begins its history.
+type busyOriginalSource struct {
+	*compactedSource
+	beforeExport func()
+}
+
+func (s busyOriginalSource) OpenExport(ctx context.Context, minimumIndex uint64) (*pagestore.Export, error) {
+	s.beforeExport()
+	return s.compactedSource.OpenExport(ctx, minimumIndex)
+}
+
+func TestCloneBeginsItsHistoryWhileTheOriginalReplacesItsHead(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.advanceCommit(t, 20)
+	clone := f.newSession("4567")
+	clone.source = busyOriginalSource{f.source, func() { require.NoError(t, f.history.PutHead(t.Context(), f.history.Head)) }}
+	require.NoError(t, clone.openHistory(t.Context()))
+}

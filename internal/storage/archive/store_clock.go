@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 )
 
@@ -40,5 +42,8 @@ func (h *History) HasClockStepped(ctx context.Context, lag ClockLag) (bool, erro
 		return false, nil
 	}
 	storeTime, err := h.archive.readModificationTime(ctx, h.joinName(headDirectory, h.headNames[len(h.headNames)-1]))
+	if errors.Is(err, fs.ErrNotExist) { // A running cluster has replaced the head, so no interval follows it.
+		return false, nil
+	}
 	return storeTime.Sub(h.Head.EndTime)-lag.Max > maxClockStep, err
 }

@@ -144,6 +144,9 @@ func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {
 
 func (s *s3Store) GetModificationTime(ctx context.Context, name string) (time.Time, error) {
 	information, err := s.client.StatObject(ctx, s.bucket, path.Join(s.prefix, name), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
 	return information.LastModified, err
 }
 

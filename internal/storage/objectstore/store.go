@@ -24,6 +24,7 @@ type Store interface {
 	// Get returns an error that wraps fs.ErrNotExist for a missing object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// GetModificationTime returns the time of the store's clock at which an object was written, perhaps truncated to seconds.
+	// Its error for a missing object wraps fs.ErrNotExist.
 	GetModificationTime(ctx context.Context, name string) (time.Time, error)
 	// List returns, in ascending order, the base names that sort after startAfter among the objects and
 	// subdirectories of directory. A missing directory is empty, but a missing bucket or root directory is an error.
