@@ -83,10 +83,10 @@ func (f *restoreFlags) confirmReplacement(command *cobra.Command, source string)
 func (f *restoreFlags) uploadDatabase(command *cobra.Command, cluster *client.Client, source io.Reader, sizeBytes int64) error {
 	progress := newProgressBar(command, "Restore", sizeBytes)
 	defer progress.Close()
+	source = backup.Decompress(io.TeeReader(source, progress)) // The checksum is that of the content.
 	if f.checksum != "" {
 		source = backupfile.RequireChecksum(source, f.checksum)
 	}
-	source = io.TeeReader(source, progress)
 	if status, err := cluster.GetStatus(command.Context()); err == nil && shouldCompressUpload(&status) { // The upload reports a failure.
 		compressed := backupfile.Compress(source)
 		defer compressed.Close()

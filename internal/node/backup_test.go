@@ -137,8 +137,8 @@ func TestCompressedInputIsRestoredOnlyIfItIsComplete(t *testing.T) {
 		"truncated": bytes.NewReader(frames[:len(frames)-10]), "flipped": bytes.NewReader(flipped),
 		"withheld": io.MultiReader(bytes.NewReader(firstFrame), iotest.ErrReader(errors.New("withheld"))),
 	} {
-		if _, err := n.Restore(t.Context(), source, true); query.GetClass(err) != query.ClassInvalid {
-			t.Errorf("%s: error = %v, expected invalid input", name, err)
+		if _, err := n.Restore(t.Context(), source, true); query.GetClass(err) != query.ClassInvalid || !strings.Contains(err.Error(), "Zstandard") {
+			t.Errorf("%s: error = %v, expected invalid Zstandard input", name, err)
 		}
 		n.expectItemCount(0)
 	}

@@ -7,8 +7,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"quorate/internal/query"
 	"quorate/internal/service/backup"
 	"quorate/internal/sql/importer"
@@ -22,8 +20,6 @@ const (
 	// A file of minStreamedFileBytes that needs no conversion is replicated while it arrives. Of such a backup, only the
 	// checksum and schema are checked. The full check of a smaller one takes about a second (journal/decisions/restore.md).
 	minStreamedFileBytes = 64 << 20
-	// The levels of zstd up to 19 need at most maxZstandardWindowBytes.
-	maxZstandardWindowBytes = 8 << 20
 )
 
 var errNeedsImport = errors.New("the staged pages need a full import")
@@ -48,13 +44,7 @@ func (b *backupService) Restore(ctx context.Context, source io.Reader, overwrite
 	if r.ticket, err = b.calls.issueRestoreTicket(ctx, none{}); err != nil { // The ticket precedes the upload, which can take any time.
 		return nil, err
 	}
-	reader := bufio.NewReader(source)
-	if backup.IsCompressed(reader) {
-		// Without concurrency, the decoder reads source only on this goroutine. The options are valid.
-		decoder, _ := zstd.NewReader(reader, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstandardWindowBytes))
-		defer decoder.Close()
-		reader = bufio.NewReader(decoder)
-	}
+	reader := bufio.NewReader(backup.Decompress(source))
 	if sizeBytes := importer.FindBackupBytes(reader); sizeBytes >= minStreamedFileBytes {
 		err = r.streamBackup(reader, sizeBytes)
 	} else if sizeBytes := importer.FindNativeFileBytes(reader); sizeBytes >= minStreamedFileBytes {

@@ -1,24 +1,17 @@
 package backupfile
 
 import (
-	"bufio"
 	"io"
 	"runtime"
 
 	"github.com/klauspost/compress/zstd"
-
-	"quorate/internal/service/backup"
 )
 
 const frameBytes = 1 << 20
 
-// Compress returns the content of source as Zstandard frames, which it encodes on all processors unless source has
-// them already. An error of source follows the frames that precede it. Close stops the reading of source.
+// Compress returns the content of source as Zstandard frames, which it encodes on all processors. An error of source
+// follows the frames that precede it. Close stops the reading of source.
 func Compress(source io.Reader) io.ReadCloser {
-	buffered := bufio.NewReader(source)
-	if backup.IsCompressed(buffered) {
-		return io.NopCloser(buffered)
-	}
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(frameBytes)) // The options are valid.
 	reader, writer := io.Pipe()
 	frames, isClosed := make(chan chan []byte, runtime.GOMAXPROCS(0)), make(chan struct{})
@@ -27,7 +20,7 @@ func Compress(source io.Reader) io.ReadCloser {
 		defer close(frames)
 		for readErr == nil {
 			var content []byte
-			content, readErr = readFrameContent(buffered)
+			content, readErr = readFrameContent(source)
 			frame := make(chan []byte, 1)
 			go func() { frame <- encoder.EncodeAll(content, make([]byte, 0, len(content)/2)) }()
 			select {

@@ -7,23 +7,19 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/klauspost/compress/zstd"
-
 	"quorate/internal/harness/require"
+	"quorate/internal/service/backup"
 )
 
-func TestCompressKeepsTheContentAndCompressesItOnce(t *testing.T) {
-	decoder, err := zstd.NewReader(nil)
-	require.NoError(t, err)
-	defer decoder.Close()
+func TestCompressKeepsTheContent(t *testing.T) {
 	for _, sizeBytes := range []int{0, 3, frameBytes, 5*frameBytes + 1} {
 		expected := make([]byte, sizeBytes)
 		for index := range expected {
 			expected[index] = byte(index / 5000)
 		}
-		compressed, err := io.ReadAll(Compress(Compress(bytes.NewReader(expected))))
+		compressed, err := io.ReadAll(Compress(bytes.NewReader(expected)))
 		require.NoError(t, err)
-		if actual, err := decoder.DecodeAll(compressed, nil); err != nil || !bytes.Equal(actual, expected) {
+		if actual, err := io.ReadAll(backup.Decompress(bytes.NewReader(compressed))); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("%d bytes returned as %d other bytes, with error %v", sizeBytes, len(actual), err)
 		}
 	}
