@@ -89,10 +89,15 @@ func (r *Reader) ReadRow() (fields []Field, found bool, err error) {
 	}
 	for ; err == nil; line = line[1:] {
 		var field Field
+		raw := line
 		if r.options.Format == Text {
 			field, line, err = r.cutTextField(line)
 		} else {
 			field, line, err = r.cutCSVField(line)
+		}
+		// Without its quotes or escapes, invalid input could become valid. The conversion of the field reports it.
+		if raw = raw[:len(raw)-len(line)]; !r.isValidText && !utf8.Valid(raw) {
+			field.Data = raw
 		}
 		if r.fields = append(r.fields, field); len(line) == 0 || len(r.fields) == maxFieldCount {
 			break
