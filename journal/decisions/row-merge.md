@@ -72,10 +72,48 @@ Seeds 101 to 400 pass. An earlier run found that a leader change could give the 
 
 These are ranges of three runs of 5 s with half of the idle time. [retention.md](retention.md#measurements) has the setup and the current figures.
 
+## Short long writes
+
+A loop that deletes 1,000 rows at a time took the writer for 10 ms each time. With chunks of 10,000, each ran there for 20 ms before it became a job. Either set the
+inserts' p99. A job for 1,000 rows had been tried and dropped, at 5,500 rows/s. These changes made it usable. Their effect on the rate is from one run each on three shared cores.
+
+| Change | Why | Effect |
+|---|---|---|
+| The final step overwrites up to 2,560 pages in place, like the roots | Those need no copy and no erasure, and travel as patches | With the next, 11,300 rows/s in chunks of 1,000 |
+| A statement that has delayed others for 4 ms starts as a job the next time | No attempt on the writer | |
+| Such a job has 1 MiB of SQLite's cache | A third of its execution was page faults | 12,500 rows/s |
+| Leaves are parsed for overflow pointers only if an overflow page has changed | It was 6 µs for each page | Not measured by itself |
+| A round does not wait for its commit | While commits took 40 ms, every round had the 200 inserts of one commit, and a chunk took 1.5 s | Not measured by itself |
+| The map of the b-trees is kept for a second, and brought up to date by the written pages | Reading all interior pages takes about 2 ms for each million rows | Only for tables of over 1 GiB |
+
+A job that the writer could have run makes one attempt and takes no lock. After a conflict or a failure the statement runs on the writer, so the
+prediction can cost time but changes no result. The first version missed that the writer also looks up the idempotency key: a retry would have run the statement
+again, and could have reported a timeout for a write that had committed.
+
+Two ways to avoid the map were rejected by reasoning. Searching the trees for the first key of each written page costs about ten reads for each page of every table's traffic. Recording
+the writer's fetches is wrong as soon as any path writes a page without them.
+
+### The limit
+
+An atomic change of *n* pages either delays the pipeline for all of them at once, or stores each twice in advance. With two random indexes a row changes two pages.
+The first costs about 1.5 µs a page on the writer and as much again in the encoder and the log, so 3,000 rows exceed any p99 near 5 ms. The second costs 8 KiB of log a row, which is
+330 MB/s on every node at 40,000 rows/s. An operation that copies a page in the log would remove the bytes but not the two page writes, and a learner replays each page by itself.
+So no chunk above about 1,000 rows can meet both the rate and the p99. Only a second storage engine with row versions could, or a delete that is not atomic, such as a retention.
+
+## Surviving a leader change
+
+[bulk-2](../bugs/bulk-2.md) remains. These designs were compared by reasoning, and none was built.
+
+| Design | Why not |
+|---|---|
+| Keep the shadow pages, and run the statement in ranges of keys | They share pages with a version that ends with its leader. Preserving those on the writer costs an image for each first write of a page: about 100 MB/s at the rated load |
+| The same under a replicated lock of the table | The shared pages then stay valid, but the table takes no write for minutes, which is worse than an error |
+| Rebuild the table and its indexes bottom-up, like an index build, with the statement as the query | It would resume, at about 3 µs a row. It needs a second implementation of `UPDATE` for constraints, triggers, foreign keys, locks and the change feed, and its cost follows the table instead of the change |
+
+The third is the one to build if users need it. A batched statement does the same work across any number of leaders, without atomicity.
+
 ## Remaining
 
-1. A second attempt locks the rows of the first. If a row that matches only now is changed too, a third attempt locks the table.
+1. A second attempt locks the rows of the first. If a row that matches only now is changed too, a third attempt locks the table ([bulk-4](../bugs/bulk-4.md)).
 2. A conflict on a row is noticed only after the statement has ended.
-3. A long write starts again after a leader change, so one that outlasts every leader never ends. A batched statement does.
-4. Each changed page travels as an image. A patch against its old number would be a hundredth of that, but a learner replays patches page by page.
-5. Two long writes to different rows of one table slow each other: from 0.5 s alone to a median of 1.4 s and at most 5.9 s, on a shared machine. Not profiled; each applies the other's rows.
+3. Two long writes to different rows of one table slow each other: from 0.5 s alone to a median of 1.4 s and at most 5.9 s, on a shared machine and before the merge in place. Each applies the other's rows.

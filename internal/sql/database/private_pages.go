@@ -24,6 +24,10 @@ var zeroPage [pagestore.PageSize]byte
 // maxBufferedPageCount is the number of slots that are in memory, if the budget has room for them.
 const maxBufferedPageCount = 1024
 
+// maxAbundantPageCount slots are in memory while three quarters of the budget are free. The file would take 40% of the
+// time of a large write to an index in random order.
+const maxAbundantPageCount = 32768
+
 // minBufferedPageCount slots are in memory also while that is scarce.
 const minBufferedPageCount = 64
 
@@ -116,7 +120,11 @@ func (p *PrivatePages) getFileOffset(slot uint32) int64 {
 
 // addBuffer makes the next slot one in memory, unless a slot is in the file or a limit has been reached.
 func (p *PrivatePages) addBuffer() {
-	if count := len(p.buffers); int(p.slotCount) > count || count == maxBufferedPageCount+p.ExtraBufferCount || count >= minBufferedPageCount && p.budget.IsScarce() || !p.budget.TryAcquire(pagestore.PageSize) {
+	maxCount := maxBufferedPageCount + p.ExtraBufferCount
+	if p.budget.UsedBytes() < p.budget.LimitBytes()/4 {
+		maxCount = max(maxCount, maxAbundantPageCount)
+	}
+	if count := len(p.buffers); int(p.slotCount) > count || count >= maxCount || count >= minBufferedPageCount && p.budget.IsScarce() || !p.budget.TryAcquire(pagestore.PageSize) {
 		return
 	}
 	buffer, _ := pageBufferPool.Get().(*[pagestore.PageSize]byte)
