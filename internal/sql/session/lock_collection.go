@@ -141,13 +141,15 @@ func (s *Session) recordValueKeys(change *rowchange.Change) {
 	s.locks.isIncomplete = s.locks.isIncomplete || err != nil
 }
 
-// OmitParentLocks removes from ChangedRows the locks of the parents to which rows have started to refer.
-func (s *Session) OmitParentLocks() {
+// OmitParentLocks removes from ChangedRows the locks of the parents to which rows have started to refer, and
+// returns their keys. The result is valid until ClearChangedRows.
+func (s *Session) OmitParentLocks() []rowlock.Key {
 	slices.Sort(s.locks.parentValues)
 	s.ChangedRows.Others = slices.DeleteFunc(s.ChangedRows.Others, func(request rowlock.Request) bool {
 		_, isParent := slices.BinarySearch(s.locks.parentValues, request.Key)
 		return isParent && request.Mode == rowlock.ModeShared
 	})
+	return s.locks.parentValues
 }
 
 // getFreedValuesKey returns the lock that is held while the row with rowKey gives up a unique value. Unlike the other

@@ -2,6 +2,7 @@ package sqltest
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -90,8 +91,8 @@ func TestMissingParentOfADeferredKeyMayComeFromAnotherTransaction(t *testing.T) 
 		commits bool
 	}{
 		{[]string{"!INSERT INTO parent VALUES (9)"}, true},
-		{[]string{"!INSERT INTO parent VALUES (9)", "SELECT * FROM child, parent", "!DELETE FROM parent"}, false},
-		{[]string{"!INSERT INTO parent VALUES (9)", "DELETE FROM child WHERE parent IN (SELECT id FROM parent)", "!DELETE FROM parent"}, true},
+		{[]string{"!INSERT INTO parent VALUES (9)", "!DELETE FROM parent"}, false},
+		{[]string{"INSERT INTO child VALUES (8)", "!INSERT INTO parent VALUES (9)", "DELETE FROM child WHERE parent = 9", "!DELETE FROM parent", "DELETE FROM child"}, true},
 		{[]string{"!INSERT INTO parent VALUES (9)", "DELETE FROM parent"}, false},
 	} {
 		transaction := node.beginReadCommitted()
@@ -109,4 +110,35 @@ func TestMissingParentOfADeferredKeyMayComeFromAnotherTransaction(t *testing.T) 
 		requireEqual(t, d.MustRun("SELECT count(*) FROM child WHERE parent NOT IN (SELECT id FROM parent)"), "0")
 		d.MustRun("TRUNCATE parent, child")
 	}
+}
+
+func TestSetConstraintsLocksAParentThatHasArrivedSinceItsChild(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	d := node.CreateDatabase("shop", "CREATE TABLE parent (id int PRIMARY KEY)", "CREATE TABLE child (parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+	transaction := node.beginReadCommitted()
+	transaction.runPostgres(d, "INSERT INTO child VALUES (9)")
+	d.MustRun("INSERT INTO parent VALUES (9)")
+	transaction.runPostgres(d, "SET CONSTRAINTS ALL IMMEDIATE")
+	isWaiting, getResult := node.startCall(func() string {
+		_, err := d.Run("DELETE FROM parent")
+		return fmt.Sprint(err)
+	})
+	transaction.mustCommit()
+	if result := getResult(); !isWaiting || !strings.Contains(result, "child_parent_fkey") {
+		t.Errorf("the deletion returned %s with isWaiting = %t, expected a wait and a violation", result, isWaiting)
+	}
+}
+
+func TestDeadlockAtTheCheckOfADeferredKeyHasItsOwnCode(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t)
+	d := node.CreateDatabase("shop", "CREATE TABLE parent (id int PRIMARY KEY)", "CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)")
+	first, second := node.beginReadCommitted(), node.beginReadCommitted()
+	first.runPostgres(d, "INSERT INTO child VALUES (1, 9)")
+	second.runPostgres(d, "INSERT INTO parent VALUES (9)")
+	_, getResult := node.startCall(func() string { return second.runPostgres(d, "INSERT INTO child VALUES (1, 9)") })
+	requireEqual(t, string(query.ConvertError(first.commitToNode()).Code), "40P01")
+	getResult()
+	second.mustCommit()
 }

@@ -36,6 +36,8 @@ type attempt struct {
 	conflictingRows   []rowlock.Request
 	// valueLocks is the part of observed.Locks that a write needs besides its rows.
 	valueLocks []rowlock.Request
+	// unlockedParents replaces that of readCommitted if the attempt is logged.
+	unlockedParents []rowlock.Key
 	// needsSerializable is the reason for errNeedsSerializable, unless it is due to an outdated version.
 	needsSerializable bool
 }
@@ -85,7 +87,7 @@ func (t *Transaction) attemptStatementLocked(statement *query.Statement, results
 	run, err := t.executeAttemptLocked(statement, results)
 	t.disconnectLocked()
 	if r.results.hasDeliveredRows && r.hasUnloggedUpgrade && t.endReason == nil {
-		err = cmp.Or(t.logAttemptLocked(statement, &attempt{observed: writer.Observation{Repetition: writer.RepeatChanges}}), err)
+		err = cmp.Or(t.logAttemptLocked(statement, &attempt{observed: writer.Observation{Repetition: writer.RepeatChanges}, unlockedParents: r.unlockedParents}), err)
 	}
 	if err == nil && !r.results.hasDeliveredRows && !run.isFinal {
 		if err = t.validateAttemptLocked(&run); err == nil && run.outcome.Error == nil && (run.isWrite || len(run.observed.Locks) > 0 || r.hasUnloggedUpgrade) {
@@ -177,10 +179,16 @@ func (t *Transaction) executeAttemptLocked(statement *query.Statement, results q
 // foreign keys. That count is negative if it has resolved some.
 func (t *Transaction) describeSuccessLocked(run *attempt, addedViolationCount int32) {
 	s := t.connection.Session
+	run.unlockedParents = t.readCommitted.unlockedParents
 	// Applied rows can count violations only if that makes no foreign key repeat a logged change.
 	canCountViolations := !s.HasIndirectChange() && !s.WritesPrivateTable()
 	if addedViolationCount > 0 && canCountViolations { // Another transaction may add the missing parent. The commit checks them all.
-		s.OmitParentLocks()
+		run.unlockedParents = append(run.unlockedParents, s.OmitParentLocks()...)
+	} else if len(run.unlockedParents) > 0 && s.CountDeferredViolations() == 0 { // SET CONSTRAINTS may now rely on them.
+		for _, key := range run.unlockedParents {
+			s.ChangedRows.AddOther(rowlock.Request{Key: key, Mode: rowlock.ModeShared})
+		}
+		run.unlockedParents = nil
 	}
 	t.describeAttemptLocked(run, addedViolationCount != 0 && !canCountViolations)
 	run.observed.CountsViolations = canCountViolations && (addedViolationCount != 0 || t.readCommitted.countsViolations)
@@ -265,7 +273,7 @@ func (t *Transaction) logAttemptLocked(statement *query.Statement, run *attempt)
 	if t.hasWritten, t.schemaVersion, r.hasUnloggedChanges = t.hasWritten || run.isWrite, 0, false; t.isAttached() {
 		t.recordTraitsLocked()
 	}
-	if t.hasLoggedLastRun {
+	if r.unlockedParents = run.unlockedParents; t.hasLoggedLastRun {
 		t.recordEntry(len(t.log.Observations)-1, run.duration)
 	}
 	return nil

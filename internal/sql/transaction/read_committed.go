@@ -40,8 +40,10 @@ type readCommitted struct {
 	hasUnloggedUpgrade bool
 	// countsViolations says that a logged statement does. Its count may differ at the commit, so the later ones must count too.
 	countsViolations bool
-	savepoints       []savepoint
-	lockCount        int
+	// unlockedParents holds the locks that statements with violations have omitted.
+	unlockedParents []rowlock.Key
+	savepoints      []savepoint
+	lockCount       int
 	catchUp
 	writeSetState
 

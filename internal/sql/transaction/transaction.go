@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -277,6 +278,12 @@ func (t *Transaction) Commit(ctx context.Context, idempotencyKey string) error {
 	t.releaseClaimsLocked(err)
 	if err == nil { // After a failure a job may still use the log, or another leader resume it.
 		t.recycleLogLocked()
+		return nil
+	}
+	if statements := log.Request.Statements; t.options.Isolation == service.IsolationReadCommitted {
+		if index := slices.IndexFunc(statements, func(statement query.Statement) bool { return statement.IsPostgres() }); index >= 0 {
+			return explainDeadlock(err, &statements[index]) // The check of a deferred key can wait.
+		}
 	}
 	return err
 }
