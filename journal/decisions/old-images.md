@@ -66,4 +66,4 @@ The simulator restores a memory by copying the `Core`. No real snapshot of a vir
 
 ## Tests
 
-`TestOldImages` with nine mutations; `test/archive/long_outage_test.go` on real processes.
+`TestOldImages` with eleven mutations; `test/archive/long_outage_test.go` on real processes.

@@ -54,7 +54,7 @@ func (k MessageKind) carriesEcho() bool {
 	if (k == MessageAppend || k == MessageHeartbeat) && mutation.IsEnabled(mutation.OmitEchoOfLeader) {
 		return false
 	}
-	return k <= MessageAcknowledge || k == MessageTermRequest || k.IsHealth()
+	return k <= MessageAcknowledge || k == MessageTermRequest && !mutation.IsEnabled(mutation.OmitEchoOfReader) || k.IsHealth()
 }
 
 // attachCounters completes message, which goes to address.
@@ -62,7 +62,8 @@ func (c *Core) attachCounters(address string, message *Message) {
 	table := &c.safeguards.counters
 	for offset := range table.pairs {
 		pair := &table.pairs[offset]
-		if pair.Member != message.To && (message.To != membership.Incarnation{} || table.addresses[offset] != address) {
+		isByAddress := message.To == membership.Incarnation{} || mutation.IsEnabled(mutation.KeepFormerAddresses)
+		if isByAddress && table.addresses[offset] != address || !isByAddress && pair.Member != message.To {
 			continue
 		}
 		if message.Kind.carriesEcho() {
@@ -79,7 +80,7 @@ func (t *counterTable) assignAddress(offset int, address string) {
 	if t.addresses[offset] == address {
 		return
 	}
-	if former := slices.Index(t.addresses, address); former >= 0 {
+	if former := slices.Index(t.addresses, address); former >= 0 && !mutation.IsEnabled(mutation.KeepFormerAddresses) {
 		t.addresses[former] = ""
 	}
 	t.addresses[offset] = address

@@ -140,6 +140,8 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.AcceptOutdatedAppends, "restored leader appends before it gets an echo", violationExpectation},
 		{mutation.OmitEchoOfLeader, "restored leader appends before it meets its successor", ViolationLostCommit},
 		{mutation.KeepEntriesAfterRestoration, "restored leader appends before it meets its successor", ViolationLostCommit},
+		{mutation.OmitEchoOfReader, "restored memory is asked for its term", violationExpectation},
+		{mutation.KeepFormerAddresses, "restored memory after two peers exchanged their addresses", violationExpectation},
 		{mutation.CompareAnyEcho, "restart without the counter file", ViolationInternalError},
 		{mutation.SkipLogAdoption, "newest log on a rolled-back disk", violationExpectation},
 	} {

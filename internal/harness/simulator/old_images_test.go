@@ -71,6 +71,8 @@ var oldImageScenarios = []scenario{
 	{"restored memory and a restart of the process", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c, c) }},
 	{"restored memory and a restart of the only elector", 3, func(s *script, a, b, c *host) { runRestoreOfMemory(s, a, b, c, b) }},
 	{"restored memory after two peers exchanged their addresses", 3, func(s *script, a, b, c *host) {
+		a.process.replica.Placement.SetConditions(placement.Conditions{}) // The pair of b, which will be outdated, comes last.
+		s.runFor(time.Second)
 		s.exchangeHealthMessages()
 		a.killProcess()
 		b.killProcess()
@@ -87,6 +89,22 @@ var oldImageScenarios = []scenario{
 	}},
 	{"restored leader appends before it gets an echo", 3, runAppendOfRestoredLeader},
 	{"restored leader appends before it meets its successor", 3, runReturnOfRestoredLeader},
+	{"restored memory is asked for its term", 3, func(s *script, _, b, c *host) {
+		s.exchangeHealthMessages()
+		restoreMemory := s.takeMemorySnapshot(c)
+		s.runFor(time.Second)
+		hasAnswered := false
+		s.interceptPacket = func(sent *packet) bool {
+			hasAnswered = hasAnswered || sent.source == c && sent.Message.Kind == raft.MessageTermReply
+			return sent.Address == c.address && sent.Message.Kind != raft.MessageTermRequest
+		}
+		s.dropPacketsInFlight()
+		restoreMemory()
+		b.process.replica.Endpoint().SendMessage(c.address, raft.Message{Kind: raft.MessageTermRequest, To: c.process.self.Incarnation()})
+		b.process.collectOutputs()
+		s.runFor(20 * time.Millisecond)
+		s.expectTrue(!hasAnswered, "no confirmation of a read with a term that may be outdated")
+	}},
 	{"restart between health messages", 3, func(s *script, _, _, c *host) {
 		for range 3 {
 			s.exchangeHealthMessages()
