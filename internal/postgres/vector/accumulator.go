@@ -18,37 +18,42 @@ type accumulator interface {
 	// resize adds empty groups up to groupCount, and returns the memory of all.
 	resize(groupCount int) (byteCount int)
 	removeGroups()
+	// free follows the last use.
+	free()
 	// addRows takes the group of each row.
 	addRows(w *worker, groups []int32, arguments []*vector)
 	// getResults is called once for each group.
 	getResults(w *worker, start, end int) *vector
 }
 
-func newAccumulator(c *AggregateCall) accumulator {
+func newAccumulator(m *account, c *AggregateCall) accumulator {
 	switch c.Kind {
 	case Count, sumOfCounts:
-		return &counter{addsCounts: c.Kind == sumOfCounts}
+		return &counter{memory: m, addsCounts: c.Kind == sumOfCounts}
 	case Sum:
-		return &sum{isDecimal: c.Result.class == classDecimal}
+		return &sum{memory: m, isDecimal: c.Result.class == classDecimal}
 	case Minimum:
-		return &extremum{order: -1, collation: c.Result.Type.Collation, best: newGrowingVector(c.Result.class)}
+		return &extremum{order: -1, collation: c.Result.Type.Collation, best: newGrowingVector(m, c.Result.class)}
 	case Maximum:
-		return &extremum{order: 1, collation: c.Result.Type.Collation, best: newGrowingVector(c.Result.class)}
+		return &extremum{order: 1, collation: c.Result.Type.Collation, best: newGrowingVector(m, c.Result.class)}
 	}
 	return newGeneralAccumulator(c)
 }
 
 type counter struct {
+	memory     *account
 	addsCounts bool
 	counts     []int64
 }
 
 func (c *counter) resize(groupCount int) int {
-	c.counts = extend(c.counts, groupCount)
+	c.counts = extend(c.memory, c.counts, groupCount)
 	return 8 * cap(c.counts)
 }
 
 func (c *counter) removeGroups() { c.counts = c.counts[:0] }
+
+func (c *counter) free() { free(c.memory, c.counts) }
 
 func (c *counter) addRows(_ *worker, groups []int32, arguments []*vector) {
 	switch counts := c.counts; {
@@ -73,6 +78,7 @@ func (c *counter) getResults(w *worker, start, end int) *vector {
 
 // sum keeps a word for each group. A sum of decimals also has a part in excess if that word is not enough.
 type sum struct {
+	memory    *account
 	isDecimal bool
 	words     []int64
 	hasValue  []bool
@@ -82,13 +88,18 @@ type sum struct {
 
 func (s *sum) resize(groupCount int) int {
 	const numberBytes = 32
-	if s.words, s.hasValue = extend(s.words, groupCount), extend(s.hasValue, groupCount); s.excess != nil {
-		s.excess = extend(s.excess, groupCount)
+	if s.words, s.hasValue = extend(s.memory, s.words, groupCount), extend(s.memory, s.hasValue, groupCount); s.excess != nil {
+		s.excess = extendOnHeap(s.excess, groupCount)
 	}
 	return 9*cap(s.words) + numberBytes*cap(s.excess)
 }
 
 func (s *sum) removeGroups() { s.words, s.hasValue, s.excess = s.words[:0], s.hasValue[:0], nil }
+
+func (s *sum) free() {
+	free(s.memory, s.words)
+	free(s.memory, s.hasValue)
+}
 
 func (s *sum) addRows(_ *worker, groups []int32, arguments []*vector) {
 	v, words, hasValue := arguments[0], s.words, s.hasValue
@@ -137,7 +148,7 @@ func (s *sum) getResults(w *worker, start, end int) *vector {
 	result := w.newVector(vector{words: s.words[start:end], isDecimal: s.isDecimal})
 	for row, hasValue := range s.hasValue[start:end] {
 		if !hasValue {
-			result.setNull(&w.arena, row)
+			result.setNull(w.arena, row)
 		}
 	}
 	if s.excess == nil {
@@ -151,7 +162,7 @@ func (s *sum) getResults(w *worker, start, end int) *vector {
 			totals.values[row] = w.encodeNumber(total)
 		}
 	}
-	return totals.convertToWords(&w.arena, classDecimal)
+	return totals.convertToWords(w.arena, classDecimal)
 }
 
 // extremum keeps the last of equal values, as PostgreSQL does.
@@ -176,10 +187,12 @@ func (e *extremum) resize(groupCount int) int {
 
 func (e *extremum) removeGroups() { e.best.removeRows() }
 
+func (e *extremum) free() { e.best.free() }
+
 func (e *extremum) addRows(w *worker, groups []int32, arguments []*vector) {
 	v, best := arguments[0], e.best
-	if best.adoptForm(&w.arena, v); best.values != nil {
-		e.addValues(groups, v.convertToValues(&w.arena).values)
+	if best.adoptForm(w.arena, v); best.values != nil {
+		e.addValues(groups, v.convertToValues(w.arena).values)
 		return
 	}
 	for row, group := range groups {
@@ -212,7 +225,7 @@ func (e *extremum) addValues(groups []int32, values []query.Value) {
 }
 
 func (e *extremum) getResults(w *worker, start, end int) *vector {
-	return e.best.slice(&w.arena, start, end)
+	return e.best.slice(w.arena, start, end)
 }
 
 // generalGroupBytes is about the memory of an Aggregation with an accumulator of fixed size.
@@ -242,18 +255,20 @@ func newGeneralAccumulator(c *AggregateCall) *generalAccumulator {
 }
 
 func (g *generalAccumulator) resize(groupCount int) int {
-	g.states, g.groupBytes = extend(g.states, groupCount), extend(g.groupBytes, groupCount)
+	g.states, g.groupBytes = extendOnHeap(g.states, groupCount), extendOnHeap(g.groupBytes, groupCount)
 	return generalGroupBytes*cap(g.states) + g.retainedBytes
 }
 
 func (g *generalAccumulator) removeGroups() { g.states, g.groupBytes, g.retainedBytes = nil, nil, 0 }
+
+func (*generalAccumulator) free() {}
 
 func (g *generalAccumulator) addRows(w *worker, groups []int32, arguments []*vector) {
 	// An Aggregation reserves its own memory beyond about maxUnreservedBytes.
 	const packedValueBytes, maxUnreservedBytes = 12, 128 << 10
 	for row, group := range groups {
 		for index, v := range arguments {
-			if g.arguments[1+index] = v.getValue(&w.arena, row); g.retainsRows && g.groupBytes[group] < maxUnreservedBytes {
+			if g.arguments[1+index] = v.getValue(w.arena, row); g.retainsRows && g.groupBytes[group] < maxUnreservedBytes {
 				byteCount := packedValueBytes + len(g.arguments[1+index].Bytes())
 				g.groupBytes[group], g.retainedBytes = g.groupBytes[group]+byteCount, g.retainedBytes+byteCount
 			}
@@ -272,5 +287,5 @@ func (g *generalAccumulator) getResults(w *worker, start, end int) *vector {
 		state.Release()
 		*state = builtin.Aggregation{}
 	}
-	return results.convertToWords(&w.arena, g.resultClass)
+	return results.convertToWords(w.arena, g.resultClass)
 }

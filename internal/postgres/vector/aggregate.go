@@ -63,18 +63,27 @@ func (a *Aggregate) run(x *Execution, r request, consume consumer) {
 	}
 	if rows.rowCount == 0 && len(a.Keys) == 0 {
 		x.runTasks(1, func(w *worker, _ int) {
-			g := newGrouping(nil, calls)
+			g := newGrouping(&x.memory, nil, calls)
 			g.findGroups(w.newBatch(1, nil))
-			g.resize(x)
+			g.resize()
 			g.emitGroups(w, consume)
 		})
 	}
+	groupings := make([]*grouping, len(x.workers))
 	rows.forEachPartition(overheadBytes, func(w *worker, part *spool, partition int) {
-		g := newGrouping(a.Keys, calls)
+		if groupings[w.index] == nil {
+			groupings[w.index] = newGrouping(&x.memory, a.Keys, calls)
+		}
+		g := groupings[w.index]
 		part.scanBatches(w, part.runs, partition, g.addRows)
 		g.emitGroups(w, consume)
-		g.memory.resize(&x.memory, 0)
+		g.removeGroups()
 	})
+	for _, g := range groupings {
+		if g != nil {
+			g.free()
+		}
+	}
 }
 
 // listCombiningCalls returns the calls that turn partial results of calls into final ones.
@@ -108,29 +117,29 @@ func (a *Aggregate) aggregatePartially(x *Execution, input request, calls []Aggr
 	}
 	a.Input.run(x, input, func(b *batch) {
 		if states[b.index] == nil {
-			states[b.index] = &localState{grouping: newGrouping(a.Keys, calls)}
+			states[b.index] = &localState{grouping: newGrouping(&x.memory, a.Keys, calls)}
 		}
 		state := states[b.index]
 		state.addRows(b)
 		state.rowCount += b.rowCount
 		groupCount := state.countGroups()
-		if groupCount < minGroupLimit && state.memory.byteCount < x.partitionBytes ||
-			groupCount < maxGroupLimit && state.smallFlushCount == 0 && state.memory.byteCount < x.partitionBytes/2 {
+		if groupCount < minGroupLimit && state.held.byteCount < x.partitionBytes ||
+			groupCount < maxGroupLimit && state.smallFlushCount == 0 && state.held.byteCount < x.partitionBytes/2 {
 			return
 		}
 		flush(b.worker, state)
 		if state.smallFlushCount > 0 {
 			state.smallFlushCount--
 		} else if state.rowCount < 8*groupCount {
-			state.memory.resize(&x.memory, 0)
-			state.grouping, state.smallFlushCount = newGrouping(a.Keys, calls), smallFlushesPerRetry
+			state.free()
+			state.grouping, state.smallFlushCount = newGrouping(&x.memory, a.Keys, calls), smallFlushesPerRetry
 		}
 		state.rowCount = 0
 	})
 	states = slices.DeleteFunc(states, func(state *localState) bool { return state == nil })
 	x.runTasks(len(states), func(w *worker, index int) {
 		flush(w, states[index])
-		states[index].memory.resize(&x.memory, 0)
+		states[index].free()
 	})
 	rows.finish()
 	return rows
@@ -141,13 +150,13 @@ type grouping struct {
 	*groupTable
 	calls        []AggregateCall
 	accumulators []accumulator
-	memory       reservation
+	held         reservation
 }
 
-func newGrouping(keys []*Column, calls []AggregateCall) *grouping {
-	g := &grouping{groupTable: newGroupTable(keys), calls: calls}
+func newGrouping(m *account, keys []*Column, calls []AggregateCall) *grouping {
+	g := &grouping{groupTable: newGroupTable(m, keys), calls: calls}
 	for index := range calls {
-		g.accumulators = append(g.accumulators, newAccumulator(&calls[index]))
+		g.accumulators = append(g.accumulators, newAccumulator(m, &calls[index]))
 	}
 	return g
 }
@@ -159,18 +168,27 @@ func (g *grouping) removeGroups() {
 	}
 }
 
+// free follows the last use of g.
+func (g *grouping) free() {
+	g.groupTable.free()
+	for _, state := range g.accumulators {
+		state.free()
+	}
+	g.held.resize(g.memory, 0)
+}
+
 // resize gives the accumulators the groups of the table.
-func (g *grouping) resize(x *Execution) {
+func (g *grouping) resize() {
 	byteCount := g.measureBytes()
 	for _, state := range g.accumulators {
 		byteCount += state.resize(g.countGroups())
 	}
-	g.memory.resize(&x.memory, byteCount)
+	g.held.resize(g.memory, byteCount)
 }
 
 func (g *grouping) addRows(b *batch) {
 	groups := g.findGroups(b)
-	g.resize(b.execution)
+	g.resize()
 	for index, state := range g.accumulators {
 		c := &g.calls[index]
 		if selected := b.filterRows(c.Conditions); selected != nil {
@@ -188,7 +206,7 @@ func (g *grouping) emitGroups(w *worker, consume consumer) {
 		end := min(start+targetRowCount, g.countGroups())
 		b := w.newBatch(end-start, nil)
 		for index, key := range g.keys {
-			b.columns[key.id] = g.values[index].slice(&w.arena, start, end)
+			b.columns[key.id] = g.values[index].slice(w.arena, start, end)
 		}
 		for index, state := range g.accumulators {
 			b.columns[g.calls[index].Result.id] = state.getResults(w, start, end)

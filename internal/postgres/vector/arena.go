@@ -1,9 +1,11 @@
 package vector
 
 import (
+	"sync"
 	"unsafe"
 
 	"quorate/internal/query"
+	"quorate/internal/sql/btree"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 
 // stack allocates slices that are released together, in the reverse order.
 type stack[T any] struct {
-	memory *account
+	owner  *arena
 	chunks [][]T
 	stackMark
 }
@@ -32,7 +34,8 @@ func (s *stack[T]) allocate(count int) []T {
 	}
 	elementBytes := int(unsafe.Sizeof(*new(T)))
 	length := max(count, min(minChunkBytes<<min(len(s.chunks), 16), maxChunkBytes)/elementBytes)
-	s.memory.reserve(length * elementBytes)
+	s.owner.memory.reserve(length * elementBytes)
+	s.owner.chunkBytes += length * elementBytes
 	s.chunks = append(s.chunks, make([]T, length))
 	return s.allocate(count)
 }
@@ -56,15 +59,44 @@ type arena struct {
 	batches     stack[batch]
 	// scratch is valid within one function.
 	scratch []byte
+	// tableRows serves the one scan that a worker can be in, and spareSources the scans of spools, which nest.
+	tableRows    btree.RowBatch
+	spareSources []*rowSource
+
+	memory *account
+	// chunkBytes is the size of all stacks.
+	chunkBytes int
 }
 
 type arenaMark [9]stackMark
 
-func newArena(memory *account) arena {
-	var a arena
-	a.words.memory, a.hashes.memory, a.rows.memory, a.flags.memory, a.bytes.memory = memory, memory, memory, memory, memory
-	a.values.memory, a.vectors.memory, a.vectorLists.memory, a.batches.memory = memory, memory, memory, memory
+// maxIdleArenaBytes bounds an arena in idleArenas.
+const maxIdleArenaBytes = 4 << 20
+
+var idleArenas = sync.Pool{New: func() any {
+	a := &arena{}
+	a.words.owner, a.hashes.owner, a.rows.owner, a.flags.owner, a.bytes.owner = a, a, a, a, a
+	a.values.owner, a.vectors.owner, a.vectorLists.owner, a.batches.owner = a, a, a, a
 	return a
+}}
+
+func acquireArena(memory *account) *arena {
+	a := idleArenas.Get().(*arena)
+	a.memory = memory
+	memory.reserve(a.chunkBytes)
+	return a
+}
+
+// recycle follows the last use of a.
+func (a *arena) recycle() {
+	if a.release(arenaMark{}); a.chunkBytes+a.tableRows.SizeBytes()+cap(a.scratch) <= maxIdleArenaBytes {
+		for _, chunk := range a.batches.chunks { // They refer to the whole query.
+			clear(chunk)
+		}
+		a.tableRows.Reset(btree.Tree{}, nil)
+		a.memory = nil
+		idleArenas.Put(a)
+	}
 }
 
 func (a *arena) getMark() arenaMark {

@@ -136,7 +136,7 @@ func (b *batch) getColumns(columns []*Column) []*vector {
 }
 
 func (b *batch) loadRows(column *Column, rows []int32) *vector {
-	a := &b.arena
+	a := b.arena
 	for ; b != nil; b = b.parent {
 		if cached := b.columns[column.id]; cached != nil {
 			return cached.gather(a, rows)

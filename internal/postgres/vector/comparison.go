@@ -40,7 +40,7 @@ func NewComparison(left Expression, outcomes Outcomes, right Expression, collati
 }
 
 func (c *Comparison) evaluate(b *batch) *vector {
-	a, left, right, result := &b.arena, c.operands[0].evaluate(b), c.operands[1].evaluate(b), b.newWords(b.rowCount, classInteger)
+	a, left, right, result := b.arena, c.operands[0].evaluate(b), c.operands[1].evaluate(b), b.newWords(b.rowCount, classInteger)
 	if left.values != nil || right.values != nil {
 		c.compareValues(a, result, left.convertToValues(a).values, right.convertToValues(a).values)
 		return result
@@ -96,7 +96,7 @@ func (x *Execution) NewMembership(operand Expression, t *types.Type, values []qu
 	m.hasNull, m.values = slices.ContainsFunc(values, isNullValue), slices.DeleteFunc(slices.Clone(values), isNullValue)
 	m.values = sortDistinctValues(m.values, m.key.Type.Collation)
 	m.slots = make([]int32, roundUpToPowerOfTwo(4*len(m.values)+1))
-	a := &x.workers[0].arena
+	a := x.workers[0].arena
 	for index, value := range m.values {
 		mark := a.getMark()
 		m.words = append(m.words, NewConstant(t, value).newVector(a).reduceToWords(a, m.key)[0])
@@ -116,7 +116,7 @@ func sortDistinctValues(values []query.Value, collation types.Collation) []query
 }
 
 func (m *membership) evaluate(b *batch) *vector {
-	a, operand, result := &b.arena, m.operands[0].evaluate(b), b.newWords(b.rowCount, classInteger)
+	a, operand, result := b.arena, m.operands[0].evaluate(b), b.newWords(b.rowCount, classInteger)
 	mask, hasNulls := uint64(len(m.slots)-1), operand.mayHaveNulls()
 	for row, word := range operand.reduceToWords(a, m.key) {
 		isFound := false

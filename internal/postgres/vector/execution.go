@@ -88,7 +88,8 @@ type Execution struct {
 
 // worker is the state of one goroutine.
 type worker struct {
-	arena
+	// arena is nil until the first task.
+	*arena
 	execution *Execution
 	index     int
 	// task is the number of the current task. positionCount counts the results of takePositions in it.
@@ -143,10 +144,13 @@ func NewExecution(storage Storage, environment *builtin.Environment) (*Execution
 	shared := &builtin.Environment{Context: environment.Context, Memory: &x.memory}
 	shared.CheckDomain = nil
 	for index := range x.divideBudget(storage.GetBudget()) {
-		w := &worker{arena: newArena(&x.memory), execution: x, index: index}
+		w := &worker{execution: x, index: index}
 		w.call.StartStatement(shared)
 		w.call.Poll = x.checkCanceled
 		x.workers = append(x.workers, w)
+	}
+	if err := catchFailure(func() { x.workers[0].arena = acquireArena(&x.memory) }); err != nil {
+		return nil, err
 	}
 	return x, nil
 }
@@ -156,7 +160,13 @@ func (x *Execution) Close() {
 	for _, file := range x.files {
 		file.Reset()
 	}
-	x.files = nil
+	for _, w := range x.workers {
+		if w.arena != nil {
+			w.recycle()
+		}
+	}
+	x.files, x.workers = nil, nil
+	x.memory.freeAllBuffers()
 	x.memory.release(int(x.memory.usedBytes.Load()))
 }
 
@@ -189,10 +199,13 @@ func (x *Execution) runTasks(taskCount int, run func(w *worker, index int)) {
 	x.nextTask += taskCount
 	var startedCount atomic.Int64
 	runWorker := func(w *worker) {
-		mark := w.getMark()
 		w.pacer.acquirePermit()
 		defer w.pacer.releasePermit()
 		err := catchFailure(func() {
+			if w.arena == nil {
+				w.arena = acquireArena(&x.memory)
+			}
+			mark := w.getMark()
 			for index := int(startedCount.Add(1) - 1); index < taskCount; index = int(startedCount.Add(1) - 1) {
 				w.task, w.positionCount = firstTask+index, 0
 				w.checkProgress()
@@ -245,7 +258,7 @@ func (x *Execution) Run(root Operator, columns []*Column) (result Result, _ erro
 			vectors := b.getColumns(columns)
 			for index, v := range vectors {
 				if v.isDecimal {
-					vectors[index] = v.convertToValues(&b.arena)
+					vectors[index] = v.convertToValues(b.arena)
 				}
 			}
 			result.rows.writeRows(b, vectors, nil)
@@ -263,7 +276,7 @@ func (r Result) ForEachRow(visit func(row []query.Value) error) error {
 			requireSuccess(w.execution.checkCanceled())
 			for _, reference := range source.references {
 				for field := range row {
-					row[field] = source.getValue(&w.arena, reference, field)
+					row[field] = source.getValue(w.arena, reference, field)
 				}
 				requireSuccess(visit(row))
 			}

@@ -38,7 +38,7 @@ func (e *Expand) run(x *Execution, r request, consume consumer) {
 func (e *Expand) expandBatch(b *batch, consume consumer) {
 	arguments, call := b.vectorLists.allocate(len(e.Arguments)), make([]query.Value, 1+len(e.Arguments))
 	for index, argument := range e.Arguments {
-		arguments[index] = argument.evaluate(b).convertToValues(&b.arena)
+		arguments[index] = argument.evaluate(b).convertToValues(b.arena)
 	}
 	if call[0] = query.NewInteger(int64(e.Function.OID)); e.Function.NeedsTypes {
 		for _, argumentType := range e.ArgumentTypes {
@@ -87,7 +87,7 @@ type expansion struct {
 
 // addRow takes nil for a row of nulls.
 func (e *expansion) addRow(row int, values []query.Value, number query.Value) {
-	a := &e.input.arena
+	a := e.input.arena
 	if e.rows == nil {
 		e.rows, e.values = a.rows.allocate(targetRowCount)[:0], e.values[:0]
 		for range e.Columns {
@@ -109,7 +109,7 @@ func (e *expansion) flush() {
 	}
 	b := e.input.deriveBatch(e.rows, nil)
 	for index, column := range e.Columns {
-		b.columns[column.id] = b.newVector(vector{values: e.values[index][:b.rowCount]}).convertToWords(&b.arena, column.class)
+		b.columns[column.id] = b.newVector(vector{values: e.values[index][:b.rowCount]}).convertToWords(b.arena, column.class)
 	}
 	e.consume(b)
 	e.input.release(e.mark)

@@ -80,14 +80,14 @@ func NewConstant(t *types.Type, value query.Value) *Constant {
 
 func (c *Constant) evaluate(b *batch) *vector {
 	if b.rowCount == 1 {
-		return c.newVector(&b.arena)
+		return c.newVector(b.arena)
 	}
 	c.fill.Do(func() {
-		one := c.newVector(&b.arena)
+		one := c.newVector(b.arena)
 		c.copies = vector{words: repeat(one.words), nulls: repeat(one.nulls), values: repeat(one.values), isDecimal: one.isDecimal}
 		b.execution.memory.reserve(8*len(c.copies.words) + valueBytes*len(c.copies.values))
 	})
-	return c.copies.gather(&b.arena, b.listRows())
+	return c.copies.gather(b.arena, b.listRows())
 }
 
 func (c *Constant) newVector(a *arena) *vector {
@@ -110,7 +110,7 @@ func (x *Execution) Evaluate(expression Expression) (value query.Value, err erro
 	defer w.call.StartStatement(w.call.Environment)
 	w.call.StartStatement(x.environment)
 	err = catchFailure(func() {
-		value = expression.evaluate(w.newBatch(1, nil)).getValue(&w.arena, 0)
+		value = expression.evaluate(w.newBatch(1, nil)).getValue(w.arena, 0)
 		value = replaceContent(value, slices.Clone(value.Bytes()))
 	})
 	return value, err
@@ -136,7 +136,7 @@ func (c *call) evaluate(b *batch) *vector {
 		arguments[index] = operand.evaluate(b)
 	}
 	if c.kernel != nil {
-		if result := c.kernel(&b.arena, arguments); result != nil {
+		if result := c.kernel(b.arena, arguments); result != nil {
 			return result
 		}
 	}
@@ -147,7 +147,7 @@ func (c *call) evaluate(b *batch) *vector {
 			continue
 		}
 		for index, argument := range arguments {
-			values[index] = argument.getValue(&b.arena, row)
+			values[index] = argument.getValue(b.arena, row)
 		}
 		b.call.Types = append(b.call.Types[:0], c.argumentTypes...) // A function may overwrite it.
 		value, err := c.function.Evaluate(&b.call, values)
@@ -156,7 +156,7 @@ func (c *call) evaluate(b *batch) *vector {
 			b.checkProgress()
 		}
 	}
-	return result.convertToWords(&b.arena, c.class)
+	return result.convertToWords(b.arena, c.class)
 }
 
 // rowsPerProgressCheck lets a timeout end a batch of slow functions.
@@ -186,7 +186,7 @@ func (n *not) evaluate(b *batch) *vector {
 	for row, word := range operand.words {
 		result.words[row] = convertBool(word == 0)
 	}
-	result.addNulls(&b.arena, operand)
+	result.addNulls(b.arena, operand)
 	return result
 }
 
@@ -240,7 +240,7 @@ func (l *logical) evaluate(b *batch) *vector {
 	}
 	for _, row := range restRows {
 		if result.words[row] = 1 - l.decisive; isUnknown[row] {
-			result.setNull(&b.arena, int(row))
+			result.setNull(b.arena, int(row))
 		}
 	}
 	return result
@@ -263,7 +263,7 @@ func NewCoalesce(t *types.Type, operands ...Expression) Expression {
 }
 
 func (c *choice) evaluate(b *batch) *vector {
-	a, result := &b.arena, b.newBlank(b.rowCount, c.class)
+	a, result := b.arena, b.newBlank(b.rowCount, c.class)
 	rest, restRows, operands := b, b.listRows(), c.operands
 	for len(operands) > 1 {
 		first := operands[0].evaluate(rest)

@@ -4,7 +4,8 @@ import "slices"
 
 // groupTable numbers the distinct keys of the rows that one worker adds.
 type groupTable struct {
-	keys []*Column
+	memory *account
+	keys   []*Column
 	// values has the keys of each group.
 	values []*growingVector
 	hashes []uint64
@@ -14,10 +15,10 @@ type groupTable struct {
 	isExact bool
 }
 
-func newGroupTable(keys []*Column) *groupTable {
-	t := &groupTable{keys: keys, isExact: hasExactHash(keys)}
+func newGroupTable(m *account, keys []*Column) *groupTable {
+	t := &groupTable{memory: m, keys: keys, isExact: hasExactHash(keys)}
 	for _, key := range keys {
-		t.values = append(t.values, newGrowingVector(key.class))
+		t.values = append(t.values, newGrowingVector(m, key.class))
 	}
 	return t
 }
@@ -40,12 +41,22 @@ func (t *groupTable) removeGroups() {
 	}
 }
 
+// free follows the last use of t.
+func (t *groupTable) free() {
+	free(t.memory, t.slots)
+	free(t.memory, t.hashes)
+	for _, values := range t.values {
+		values.free()
+	}
+}
+
 // reserveSlots makes room for groupCount groups.
 func (t *groupTable) reserveSlots(groupCount int) {
 	if 2*groupCount <= len(t.slots) {
 		return
 	}
-	t.slots = make([]int32, roundUpToPowerOfTwo(2*groupCount))
+	free(t.memory, t.slots)
+	t.slots = allocateZeros[int32](t.memory, roundUpToPowerOfTwo(2*groupCount))
 	mask := uint64(len(t.slots) - 1)
 	for group, slot := range t.hashes {
 		for t.slots[slot&mask] != 0 {
@@ -65,11 +76,11 @@ func (t *groupTable) findGroups(b *batch) []int32 {
 }
 
 func (t *groupTable) findGroupsByHash(b *batch, hashes []uint64) []int32 {
-	a, vectors := &b.arena, b.getColumns(t.keys)
+	a, vectors := b.arena, b.getColumns(t.keys)
 	t.reserveSlots(len(t.hashes) + b.rowCount)
 	groups, firstRows, slots, mask := a.rows.allocate(b.rowCount), a.rows.allocate(b.rowCount)[:0], t.slots, uint64(len(t.slots)-1)
 	groupCount := len(t.hashes)
-	known := extend(t.hashes, groupCount+b.rowCount)
+	known := grow(t.memory, t.hashes, b.rowCount)[:groupCount+b.rowCount]
 	for row, hash := range hashes {
 		slot := hash & mask
 		for slots[slot] != 0 && known[slots[slot]-1] != hash {
@@ -122,10 +133,10 @@ func (m *MarkFirst) run(x *Execution, r request, consume consumer) {
 	rows.forEachPartition(groupOverheadBytes, func(w *worker, part *spool, partition int) {
 		var held reservation
 		var isSeen []bool
-		table := newGroupTable(m.Keys)
+		table := newGroupTable(&x.memory, m.Keys)
 		part.scanBatches(w, part.runs, partition, func(b *batch) {
 			groups, isFirst := table.findGroups(b), b.newWords(b.rowCount, classInteger)
-			isSeen = extend(isSeen, table.countGroups())
+			isSeen = extend(&x.memory, isSeen, table.countGroups())
 			for row, group := range groups {
 				isFirst.words[row], isSeen[group] = convertBool(!isSeen[group]), true
 			}
@@ -133,6 +144,8 @@ func (m *MarkFirst) run(x *Execution, r request, consume consumer) {
 			b.columns[m.Mark.id] = isFirst
 			consume(b)
 		})
+		table.free()
+		free(&x.memory, isSeen)
 		held.resize(&x.memory, 0)
 	})
 }

@@ -22,23 +22,34 @@ type hashTable struct {
 	offsets []int32
 	// A bucket is selected by the high bits of the hash after skippedBits, in which all rows agree.
 	skippedBits, shift int
-	// isMatched is nil, or has an element for each entry.
-	isMatched []atomic.Bool
+	// matchBits is nil, or has a bit for each entry. It is accessed atomically.
+	matchBits []uint32
 }
 
-func newHashTable(columns []*Column, rowCount, skippedBits int, recordsMatches bool) *hashTable {
+func newHashTable(m *account, columns []*Column, rowCount, skippedBits int, recordsMatches bool) *hashTable {
 	if rowCount > math.MaxInt32 {
 		requireSuccess(ErrMemoryExhausted)
 	}
 	bucketCount := roundUpToPowerOfTwo(max(rowCount, 16*partitionCount))
 	t := &hashTable{
-		rows: rowSource{columns: columns}, entries: make([]hashEntry, rowCount), offsets: make([]int32, bucketCount+1),
+		rows: rowSource{columns: columns}, entries: allocate[hashEntry](m, rowCount), offsets: allocate[int32](m, bucketCount+1),
 		skippedBits: skippedBits, shift: 64 - bits.TrailingZeros(uint(bucketCount)),
 	}
 	if recordsMatches {
-		t.isMatched = make([]atomic.Bool, rowCount)
+		t.matchBits = allocateZeros[uint32](m, rowCount/32+1)
 	}
+	t.offsets[0] = 0
 	return t
+}
+
+func (t *hashTable) free(m *account) {
+	free(m, t.entries)
+	free(m, t.offsets)
+	free(m, t.matchBits)
+}
+
+func (t *hashTable) isMatched(entry int32) bool {
+	return atomic.LoadUint32(&t.matchBits[entry/32])>>(entry%32)&1 != 0
 }
 
 func (t *hashTable) selectBucket(hash uint64) int {
@@ -56,7 +67,8 @@ func (t *hashTable) addAllPartitions(s *spool) {
 	}
 	bucketCount := (len(t.offsets) - 1) / partitionCount
 	s.execution.runTasks(partitionCount, func(w *worker, partition int) {
-		references := make([]rowReference, 0, s.rowCounts[partition])
+		references := allocate[rowReference](w.memory, s.rowCounts[partition])[:0]
+		defer free(w.memory, references)
 		for index, r := range s.runs {
 			for offset := int(r.offsets[partition]); offset < int(r.offsets[partition+1]); offset += getRowSize(r.data[offset:]) {
 				references = append(references, makeReference(index, offset))
@@ -70,6 +82,7 @@ func (t *hashTable) addAllPartitions(s *spool) {
 // addRows fills the entries from firstEntry on, and ends, which is the part of offsets with the ends of their buckets.
 func (t *hashTable) addRows(references []rowReference, firstEntry int, ends []int32) {
 	mask := len(ends) - 1
+	clear(ends)
 	for _, reference := range references {
 		ends[t.selectBucket(getRowHash(t.rows.getRow(reference)))&mask]++
 	}

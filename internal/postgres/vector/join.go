@@ -73,7 +73,7 @@ func (j *Join) run(x *Execution, r request, consume consumer) {
 		}
 		for index, key := range j.ProbeKeys {
 			keys := &keySet{rows: rows, column: j.BuildKeys[index]}
-			defer keys.memory.resize(&x.memory, 0)
+			defer keys.free(x)
 			probe.filters = append(probe.filters, keyFilter{key, keys})
 		}
 	}
@@ -116,7 +116,7 @@ func (j *joinRun) spoolBuild(build request) *spool {
 
 func (j *joinRun) joinInMemory(rows *spool, probe request) {
 	const entriesPerTask = 8 * targetRowCount
-	x, table := j.execution, newHashTable(rows.columns, rows.rowCount, 0, j.BuildRows != NoRows)
+	x, table := j.execution, newHashTable(&j.execution.memory, rows.columns, rows.rowCount, 0, j.BuildRows != NoRows)
 	table.addAllPartitions(rows)
 	j.Probe.run(x, probe, func(b *batch) { j.probeBatch(table, b) })
 	if j.BuildRows != NoRows {
@@ -124,6 +124,7 @@ func (j *joinRun) joinInMemory(rows *spool, probe request) {
 			j.emitBuildRows(w, table, index*entriesPerTask, min((index+1)*entriesPerTask, rows.rowCount))
 		})
 	}
+	table.free(&x.memory)
 }
 
 // joinPartition joins one partition of each side in the memory of one worker.
@@ -140,16 +141,16 @@ func (j *joinRun) joinPartition(w *worker, build, probe *spool, partition int) {
 		probe.release()
 		return
 	}
-	var held reservation
-	source := build.loadPartition(w, partition, &held, hashTableRowBytes)
-	table := newHashTable(build.columns, len(source.references), partitionBits*(build.level+1), j.BuildRows != NoRows)
-	table.rows.blocks = source.blocks
-	table.addRows(source.references, 0, table.offsets[1:])
-	probe.scanBatches(w, probe.runs, partition, func(b *batch) { j.probeBatch(table, b) })
-	if j.BuildRows != NoRows {
-		j.emitBuildRows(w, table, 0, len(table.entries))
-	}
-	held.resize(&j.execution.memory, 0)
+	build.loadPartition(w, partition, hashTableRowBytes, func(source *rowSource) {
+		table := newHashTable(w.memory, build.columns, len(source.references), partitionBits*(build.level+1), j.BuildRows != NoRows)
+		table.rows.blocks = source.blocks
+		table.addRows(source.references, 0, table.offsets[1:])
+		probe.scanBatches(w, probe.runs, partition, func(b *batch) { j.probeBatch(table, b) })
+		if j.BuildRows != NoRows {
+			j.emitBuildRows(w, table, 0, len(table.entries))
+		}
+		table.free(w.memory)
+	})
 }
 
 // emitBuildRows passes the selected rows among the entries from start to end.
@@ -157,7 +158,7 @@ func (j *joinRun) emitBuildRows(w *worker, table *hashTable, start, end int) {
 	for mark := w.getMark(); start < end; w.release(mark) {
 		references, isMatched := w.words.allocate(min(end-start, targetRowCount)), w.words.allocate(min(end-start, targetRowCount))
 		for index := range references {
-			references[index], isMatched[index] = table.entries[start+index].reference, convertBool(table.isMatched[start+index].Load())
+			references[index], isMatched[index] = table.entries[start+index].reference, convertBool(table.isMatched(int32(start+index)))
 		}
 		start += len(references)
 		j.emitSideRows(w.newBatch(len(references), table.rows.withRows(references)), j.BuildRows, w.newVector(vector{words: isMatched}))
@@ -184,7 +185,7 @@ type candidates struct {
 
 func (j *joinRun) probeBatch(table *hashTable, b *batch) {
 	hashes, isMatched := b.hashKeys(j.ProbeKeys), b.newVector(vector{words: b.words.allocateZeros(b.rowCount)})
-	starts, ends := table.findBuckets(&b.arena, hashes)
+	starts, ends := table.findBuckets(b.arena, hashes)
 	for _, key := range j.ProbeKeys {
 		if v := b.getColumn(key); v.mayHaveNulls() {
 			for row := range ends {
@@ -206,7 +207,7 @@ func (j *joinRun) probeBatch(table *hashTable, b *batch) {
 				continue
 			}
 			for remainingCount := limit; index < end && remainingCount > 0; index++ {
-				if table.entries[index].hash != hash || skipsMatchedEntries && table.isMatched[index].Load() {
+				if table.entries[index].hash != hash || skipsMatchedEntries && table.isMatched(index) {
 					continue
 				}
 				found.rows[found.count], found.entries[found.count] = int32(row), index
@@ -223,7 +224,7 @@ func (j *joinRun) probeBatch(table *hashTable, b *batch) {
 	}
 	for row := 0; j.IsMembership && !j.isBuildEmpty && row < b.rowCount; row++ {
 		if isMatched.words[row] == 0 && (j.hasNullKey.Load() || b.getColumn(j.ProbeKeys[0]).isNull(row)) {
-			isMatched.setNull(&b.arena, row)
+			isMatched.setNull(b.arena, row)
 		}
 	}
 	if j.ProbeRows != NoRows {
@@ -247,15 +248,15 @@ func (j *joinRun) testCandidates(table *hashTable, b *batch, found *candidates, 
 	if !hasExactHash(j.BuildKeys) || j.hasNullKey.Load() && j.BuildRows.includesUnmatched() {
 		differences := b.words.allocateZeros(len(rows))
 		for index, key := range j.BuildKeys {
-			markDifferences(&b.arena, differences, all.getColumn(key), b.getColumn(j.ProbeKeys[index]), rows, key.Type.Collation)
+			markDifferences(b.arena, differences, all.getColumn(key), b.getColumn(j.ProbeKeys[index]), rows, key.Type.Collation)
 		}
 		pairs = all.selectRows(b.listRowsWhere(differences, false))
 	}
 	if pairs = pairs.filterRows(j.Conditions); pairs != nil {
 		if j.BuildRows != NoRows || j.ProbeRows != NoRows {
 			for _, index := range pairs.findOriginRows(all) {
-				if isMatched[rows[index]] = 1; j.BuildRows != NoRows && !table.isMatched[entries[index]].Load() {
-					table.isMatched[entries[index]].Store(true)
+				if isMatched[rows[index]] = 1; j.BuildRows != NoRows && !table.isMatched(entries[index]) {
+					atomic.OrUint32(&table.matchBits[entries[index]/32], 1<<(entries[index]%32))
 				}
 			}
 		}

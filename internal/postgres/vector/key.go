@@ -41,7 +41,7 @@ func hasExactHash(keys []*Column) bool {
 func (b *batch) hashKeys(keys []*Column) []uint64 {
 	hashes := b.hashes.allocateZeros(b.rowCount)
 	for _, key := range keys {
-		for row, word := range b.getColumn(key).reduceToWords(&b.arena, key)[:len(hashes)] {
+		for row, word := range b.getColumn(key).reduceToWords(b.arena, key)[:len(hashes)] {
 			hashes[row] = mixBits(bits.RotateLeft64(hashes[row], 23) ^ uint64(word))
 		}
 	}

@@ -30,32 +30,45 @@ type keySet struct {
 
 func roundUpToPowerOfTwo(count int) int { return 1 << bits.Len(uint(max(count, 1)-1)) }
 
-// collectKeys returns the result of extract for all batches of the keys that are not NULL.
-func collectKeys[T any](k *keySet, extract func(a *arena, keys *vector) []T) []T {
-	x, lists := k.rows.execution, make([][]T, partitionCount)
-	x.runTasks(partitionCount, func(w *worker, partition int) {
-		lists[partition] = make([]T, 0, k.rows.rowCounts[partition])
+func (k *keySet) free(x *Execution) {
+	free(&x.memory, k.bitmap)
+	k.memory.resize(&x.memory, 0)
+}
+
+// collectKeys fills keys, which has room for all rows, with the results of extract for those that are not NULL.
+func collectKeys[T any](k *keySet, keys []T, extract func(a *arena, keys *vector) []T) []T {
+	var lists [partitionCount][]T
+	for partition, start := 0, 0; partition < partitionCount; partition++ {
+		lists[partition], start = keys[start:start], start+k.rows.rowCounts[partition]
+	}
+	collect := func(w *worker, partition int) {
 		k.rows.scanBatches(w, k.rows.runs, partition, func(b *batch) {
 			if b = b.omitNullKeys([]*Column{k.column}); b != nil {
-				lists[partition] = append(lists[partition], extract(&w.arena, b.getColumn(k.column))...)
+				lists[partition] = append(lists[partition], extract(w.arena, b.getColumn(k.column))...)
 			}
 		})
-	})
-	return slices.Concat(lists...)
+	}
+	k.rows.execution.runTasks(partitionCount, collect)
+	keys = keys[:0]
+	for _, list := range lists {
+		keys = append(keys, list...)
+	}
+	return keys
 }
 
 // prepare leaves bitmap nil if memory is scarce.
 func (k *keySet) prepare(x *Execution) {
-	const bitsPerKey, maxExactBitsPerKey, minExactBitCount, wordCopyBytes = 16, 64, 1 << 23, 16
+	const bitsPerKey, maxExactBitsPerKey, minExactBitCount, wordBytes = 16, 64, 1 << 23, 8
 	if k.isPrepared {
 		return
 	}
 	k.isPrepared = true
-	if !x.memory.tryReserve(wordCopyBytes * k.rows.rowCount) {
+	if !x.memory.tryReserve(wordBytes * k.rows.rowCount) {
 		return
 	}
-	defer x.memory.release(wordCopyBytes * k.rows.rowCount)
-	words := collectKeys(k, func(a *arena, keys *vector) []int64 { return keys.reduceToWords(a, k.column) })
+	defer x.memory.release(wordBytes * k.rows.rowCount)
+	words := collectKeys(k, allocate[int64](&x.memory, k.rows.rowCount), func(a *arena, keys *vector) []int64 { return keys.reduceToWords(a, k.column) })
+	defer free(&x.memory, words)
 	bitCount := roundUpToPowerOfTwo(bitsPerKey*len(words) + 64)
 	k.shift = 64 - bits.TrailingZeros(uint(bitCount))
 	if k.column.class == classInteger && len(words) > 0 {
@@ -65,7 +78,7 @@ func (k *keySet) prepare(x *Execution) {
 		}
 	}
 	k.memory.resize(&x.memory, bitCount/8)
-	k.bitmap = make([]uint64, (bitCount+63)/64)
+	k.bitmap = allocateZeros[uint64](&x.memory, (bitCount+63)/64)
 	for _, word := range words {
 		bit := k.findBit(word)
 		k.bitmap[bit/64] |= 1 << (bit % 64)
@@ -81,14 +94,14 @@ func (k *keySet) findBit(word int64) uint64 {
 
 // listValues returns the distinct keys in ascending order.
 func (k *keySet) listValues() (values []query.Value) {
-	if k.isExact {
+	if values = make([]query.Value, 0, k.rows.rowCount); k.isExact {
 		for _, integer := range listSetBits(k.bitmap, k.lowest, k.rows.rowCount) {
 			values = append(values, query.NewInteger(integer))
 		}
 		return values
 	}
-	return sortDistinctValues(collectKeys(k, func(a *arena, keys *vector) []query.Value {
-		copies := newGrowingVector(classValue)
+	return sortDistinctValues(collectKeys(k, values, func(a *arena, keys *vector) []query.Value {
+		copies := newGrowingVector(a.memory, classValue)
 		copies.appendRows(a, keys, identityRows[:keys.countRows()])
 		return copies.values
 	}), k.column.Type.Collation)
@@ -144,7 +157,7 @@ func applyFilters(b *batch, states []filterState, isExact bool) *batch {
 			continue
 		}
 		rows, count, keys := b.rows.allocate(b.rowCount), 0, state.keys
-		for row, word := range b.getColumn(state.column).reduceToWords(&b.arena, state.column) {
+		for row, word := range b.getColumn(state.column).reduceToWords(b.arena, state.column) {
 			if bit := keys.findBit(word); bit/64 < uint64(len(keys.bitmap)) {
 				rows[count] = int32(row)
 				count += int(keys.bitmap[bit/64] >> (bit % 64) & 1)

@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"quorate/internal/platform/memory"
@@ -21,6 +22,10 @@ type account struct {
 	// The use of the budget by all requests may reach ceilingBytes. What can move to a file stays in memory only up to
 	// optionalCeilingBytes, or while the account has less than guaranteedBytes.
 	ceilingBytes, optionalCeilingBytes, guaranteedBytes int
+
+	// buffers has the results of allocate, by their address. The pool keeps up to maxIdleBytes after their use.
+	buffers      sync.Map
+	maxIdleBytes int
 }
 
 // divideBudget sets the limits of x, and returns the number of its workers. A partition's worth of memory for each worker
@@ -29,6 +34,7 @@ func (x *Execution) divideBudget(budget *memory.Budget) (workerCount int) {
 	const budgetBytesPerWorker, maxPartitionBytes = 32 << 20, 1 << 30
 	limitBytes, m := int(min(budget.LimitBytes(), maxBudgetBytes)), &x.memory
 	m.budget, m.ceilingBytes, m.optionalCeilingBytes, m.guaranteedBytes = budget, limitBytes/8*7, limitBytes/2, limitBytes/32
+	m.maxIdleBytes = limitBytes / 8
 	workerCount = max(min(scheduler.GetProcessorCount(), limitBytes/budgetBytesPerWorker), 1)
 	x.partitionBytes = min(limitBytes/4/workerCount, maxPartitionBytes)
 	return workerCount

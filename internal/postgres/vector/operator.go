@@ -89,7 +89,7 @@ func (v *Values) run(x *Execution, _ request, consume consumer) {
 			for row := range values.values {
 				values.values[row] = chunks[index][row][field]
 			}
-			b.columns[column.id] = values.convertToWords(&w.arena, column.class)
+			b.columns[column.id] = values.convertToWords(w.arena, column.class)
 		}
 		consume(b)
 	})

@@ -40,7 +40,7 @@ func appendRows(a *arena, data []byte, offsets []uint32, rowCount int, vectors [
 		requireSuccess(ErrMemoryExhausted)
 	}
 	offset := len(data)
-	data, offsets = slices.Grow(data, totalBytes-offset)[:totalBytes], slices.Grow(offsets, rowCount)[:len(offsets)+rowCount]
+	data, offsets = grow(a.memory, data, totalBytes-offset)[:totalBytes], grow(a.memory, offsets, rowCount+1)[:len(offsets)+rowCount]
 	starts := offsets[len(offsets)-rowCount:]
 	for row := range starts {
 		size, header := fixedBytes+int(ends[row]), data[offset:][:rowHeaderBytes]

@@ -44,12 +44,13 @@ type tableReader struct {
 	memory reservation
 }
 
-func (s *Scan) newReader(columns []*Column) *tableReader {
+func (s *Scan) newReader(w *worker, columns []*Column) *tableReader {
 	fieldCount := 0
 	for _, column := range columns {
 		fieldCount = max(fieldCount, s.getField(column)+1)
 	}
-	reader := &tableReader{RowBatch: btree.NewRowBatch(s.Table.tree, s.Table.Defaults[:fieldCount]), scan: s}
+	reader := &tableReader{RowBatch: &w.tableRows, scan: s}
+	reader.Reset(s.Table.tree, s.Table.Defaults[:fieldCount])
 	reader.IgnoresRowids = len(columns) == 0
 	return reader
 }
@@ -63,7 +64,7 @@ func (s *Scan) run(x *Execution, r request, consume consumer) {
 	states := make([][]filterState, len(x.workers))
 	startTask := func(w *worker) (*tableReader, consumer) {
 		if readers[w.index] == nil {
-			readers[w.index], states[w.index] = s.newReader(columns), newFilterStates(filters)
+			readers[w.index], states[w.index] = s.newReader(w, columns), newFilterStates(filters)
 		}
 		return readers[w.index], func(b *batch) {
 			if b = applyFilters(b, states[w.index], true).filterRows(s.Conditions); b != nil {

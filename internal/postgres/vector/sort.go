@@ -41,7 +41,7 @@ func listKeyColumns(keys []SortKey) (columns []*Column) {
 
 // encodeSortKeys returns a blob for each row that sorts by keys and then by the row's position.
 func (b *batch) encodeSortKeys(keys []SortKey) *vector {
-	a, vectors, encoded := &b.arena, b.vectorLists.allocate(len(keys)), b.newValues(b.rowCount)
+	a, vectors, encoded := b.arena, b.vectorLists.allocate(len(keys)), b.newValues(b.rowCount)
 	for index, key := range keys {
 		vectors[index] = b.getColumn(key.Column)
 	}
@@ -67,7 +67,7 @@ func (s *Sort) run(x *Execution, r request, consume consumer) {
 		keys := b.encodeSortKeys(s.Keys)
 		if s.NeededCount > 0 && s.NeededCount <= maxHeapCount {
 			selected := lowest.selectLowest(b, keys.values, b.getColumn(s.Keys[0].Column), int(s.NeededCount))
-			if b, keys = b.selectRows(selected), keys.gather(&b.arena, selected); b == nil {
+			if b, keys = b.selectRows(selected), keys.gather(b.arena, selected); b == nil {
 				return
 			}
 		}
@@ -118,11 +118,10 @@ func visitSorted(w *worker, rows *spool, partition int, visit func(source *rowSo
 		divided.release()
 		return
 	}
-	var held reservation
-	source := rows.loadPartition(w, partition, &held, sortRowBytes)
-	source.sortRows(w)
-	visit(source)
-	held.resize(&w.execution.memory, 0)
+	rows.loadPartition(w, partition, sortRowBytes, func(source *rowSource) {
+		source.sortRows(w)
+		visit(source)
+	})
 }
 
 // splitterList holds up to partitionCount-1 keys in ascending order.
@@ -156,14 +155,15 @@ func sampleSplitters(w *worker, rows *spool, partition int) (splitters splitterL
 	return splitters
 }
 
+type sortEntry struct {
+	// high and low are the 16 bytes of the key after those that all keys share.
+	high, low uint64
+	reference rowReference
+}
+
 // sortRows orders the references by sortKeyField.
 func (s *rowSource) sortRows(w *worker) {
 	const comparisonsPerCheck = 4096
-	type entry struct {
-		// high and low are the 16 bytes of the key after those that all keys share.
-		high, low uint64
-		reference rowReference
-	}
 	if len(s.references) < 2 {
 		return
 	}
@@ -173,14 +173,15 @@ func (s *rowSource) sortRows(w *worker) {
 			shared = shared[:min(len(shared)-1, len(key))]
 		}
 	}
-	entries := make([]entry, len(s.references))
+	entries := allocate[sortEntry](w.memory, len(s.references))
+	defer free(w.memory, entries)
 	for index, reference := range s.references {
 		var prefix [16]byte
 		copy(prefix[:], s.getBytes(reference, sortKeyField)[len(shared):])
-		entries[index] = entry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), reference}
+		entries[index] = sortEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), reference}
 	}
 	comparisonCount := 0
-	slices.SortFunc(entries, func(left, right entry) int {
+	slices.SortFunc(entries, func(left, right sortEntry) int {
 		if comparisonCount++; comparisonCount%comparisonsPerCheck == 0 {
 			w.checkProgress()
 		}

@@ -142,7 +142,7 @@ func TestAPartitionBeyondTheBudgetFails(t *testing.T) {
 func TestGroupsWithEqualHashesStayDistinct(t *testing.T) {
 	x := openExecution(t)
 	key := x.NewColumn(types.Text)
-	table := newGroupTable([]*Column{key})
+	table := newGroupTable(&x.memory, []*Column{key})
 	for _, texts := range []string{"abacb", "cdab"} {
 		b := x.workers[0].newBatch(len(texts), nil)
 		b.columns[key.id] = b.newValues(len(texts))

@@ -78,7 +78,8 @@ func (s *spool) getWriter(w *worker) *spoolWriter {
 // writeRows adds the rows of b with the fields vectors. hashes is nil if s is unpartitioned.
 func (s *spool) writeRows(b *batch, vectors []*vector, hashes []uint64) {
 	writer := s.getWriter(b.worker)
-	writer.data, writer.offsets = appendRows(&b.arena, writer.data, writer.offsets, b.rowCount, vectors, hashes)
+	writer.data, writer.offsets = appendRows(b.arena, writer.data, writer.offsets, b.rowCount, vectors, hashes)
+	writer.partitions = grow(b.memory, writer.partitions, len(hashes))
 	for _, hash := range hashes {
 		writer.partitions = append(writer.partitions, selectPartition(hash, s.level))
 	}
@@ -88,10 +89,11 @@ func (s *spool) writeRows(b *batch, vectors []*vector, hashes []uint64) {
 // copyRows adds the rows of source, each to the result of choosePartition.
 func (s *spool) copyRows(w *worker, source *rowSource, choosePartition func(reference rowReference) uint8) {
 	writer := s.getWriter(w)
+	writer.offsets, writer.partitions = grow(w.memory, writer.offsets, len(source.references)+1), grow(w.memory, writer.partitions, len(source.references))
 	for _, reference := range source.references {
 		row := source.getRow(reference)
 		writer.offsets, writer.partitions = append(writer.offsets, uint32(len(writer.data))), append(writer.partitions, choosePartition(reference))
-		writer.data = append(writer.data, row[:getRowSize(row)]...)
+		writer.data = append(grow(w.memory, writer.data, getRowSize(row)), row[:getRowSize(row)]...)
 	}
 	s.chargeWriter(writer)
 }
@@ -106,14 +108,14 @@ func (s *spool) flush(writer *spoolWriter) {
 		return
 	}
 	added := &run{task: writer.task, rowCount: len(writer.offsets)}
-	if s.execution.memory.tryReserve(size) {
-		added.data = make([]byte, size)
+	if m := &s.execution.memory; m.tryReserve(roundBufferSize(size)) {
+		added.data = allocate[byte](m, size)
 		writer.arrangeRows(added, added.data)
 	} else {
 		if writer.file == nil {
 			writer.file = s.execution.createFile()
 		}
-		writer.outgoing = slices.Grow(writer.outgoing[:0], size+fileBlockBytes)[:alignUp(size)]
+		writer.outgoing = grow(m, writer.outgoing[:0], alignUp(size))[:alignUp(size)]
 		writer.arrangeRows(added, writer.outgoing)
 		_, err := writer.file.WriteAt(writer.outgoing, writer.fileBytes)
 		requireSuccess(err)
@@ -158,6 +160,10 @@ func (s *spool) finish() {
 	for index := range s.writers {
 		writer := &s.writers[index]
 		s.flush(writer)
+		for _, content := range [][]byte{writer.data, writer.partitions, writer.outgoing} {
+			free(&s.execution.memory, content)
+		}
+		free(&s.execution.memory, writer.offsets)
 		writer.data, writer.offsets, writer.partitions, writer.outgoing = nil, nil, nil, nil
 		s.chargeWriter(writer)
 		s.runs, s.hasSpilled = append(s.runs, writer.runs...), s.hasSpilled || writer.file != nil
@@ -189,7 +195,8 @@ func (s *spool) release() {
 }
 
 func (s *spool) releaseRun(r *run) {
-	s.execution.memory.release(len(r.data))
+	s.execution.memory.release(roundBufferSize(len(r.data)))
+	free(&s.execution.memory, r.data)
 	r.data = nil
 }
 
@@ -211,7 +218,11 @@ func (r *run) readPartition(w *worker, partition int) []byte {
 
 // scanRows passes the rows of partition in runs to visit, about a batch at a time.
 func (s *spool) scanRows(w *worker, runs []*run, partition int, visit func(source *rowSource)) {
-	source, mark, byteCount := &rowSource{columns: s.columns}, w.getMark(), 0
+	source, mark, byteCount := &rowSource{}, w.getMark(), 0
+	if last := len(w.spareSources) - 1; last >= 0 {
+		source, w.spareSources = w.spareSources[last], w.spareSources[:last]
+	}
+	source.columns = s.columns
 	for index, r := range runs {
 		if block := r.readPartition(w, partition); block != nil {
 			source.addBlock(block)
@@ -223,6 +234,7 @@ func (s *spool) scanRows(w *worker, runs []*run, partition int, visit func(sourc
 			w.release(mark)
 		}
 	}
+	w.spareSources = append(w.spareSources, source)
 }
 
 // scanBatches is scanRows for a consumer.
@@ -235,18 +247,23 @@ func (s *spool) emitAll(consume consumer) {
 	s.execution.runTasks(len(s.runs), func(w *worker, index int) { s.scanBatches(w, s.runs[index:index+1], 0, consume) })
 }
 
-// loadPartition returns all rows of partition in memory, which it charges to held with extraRowBytes for each row.
-func (s *spool) loadPartition(w *worker, partition int, held *reservation, extraRowBytes int) *rowSource {
-	byteCount := s.rowCounts[partition] * (8 + extraRowBytes)
-	if s.hasSpilled {
-		byteCount += s.byteCounts[partition]
+// loadPartition passes all rows of partition to visit, in memory. It charges extraRowBytes for each row meanwhile.
+func (s *spool) loadPartition(w *worker, partition, extraRowBytes int, visit func(source *rowSource)) {
+	fileBytes := 0
+	for _, r := range s.runs {
+		if r.file != nil {
+			fileBytes += int(r.offsets[partition+1] - r.offsets[partition])
+		}
 	}
-	held.resize(&s.execution.memory, byteCount)
-	source, mark := &rowSource{columns: s.columns, references: make([]rowReference, 0, s.rowCounts[partition])}, w.getMark()
+	byteCount := fileBytes + s.rowCounts[partition]*(8+extraRowBytes)
+	w.memory.reserve(byteCount)
+	copies, mark := allocate[byte](w.memory, fileBytes)[:0], w.getMark()
+	source := &rowSource{columns: s.columns, references: allocate[rowReference](w.memory, s.rowCounts[partition])[:0]}
 	for _, r := range s.runs {
 		block := r.readPartition(w, partition)
 		if r.file != nil {
-			block = slices.Clone(block)
+			copies = append(copies, block...)
+			block = copies[len(copies)-len(block):]
 			w.release(mark)
 		}
 		if len(block) > 0 {
@@ -254,7 +271,10 @@ func (s *spool) loadPartition(w *worker, partition int, held *reservation, extra
 			w.checkProgress()
 		}
 	}
-	return source
+	visit(source)
+	free(w.memory, copies)
+	free(w.memory, source.references)
+	w.memory.release(byteCount)
 }
 
 // isTooLarge reports whether a division of partition is needed, if a worker needs extraRowBytes for each of its rows.

@@ -53,7 +53,7 @@ func (x *Execution) OpenTable(root uint32, defaults []query.Value) (*Table, erro
 		leaves, leafCount, err := t.tree.SampleLeaves(sampleLeafCount)
 		requireSuccess(err)
 		x.memory.reserve(len(leaves) * len(fileformat.Page{}))
-		t.sample, t.LeafCount = make([]byte, len(leaves)*len(fileformat.Page{})), leafCount
+		t.sample, t.LeafCount = allocate[byte](&x.memory, len(leaves)*len(fileformat.Page{})), leafCount
 		requireSuccess(x.storage.ReadPages(leaves, t.sample, len(leaves)))
 		rowCount := (&Scan{Table: t}).scanSample(x, nil, func(*batch) {})
 		t.RowCount = float64(rowCount) * leafCount / float64(len(leaves))
@@ -62,7 +62,7 @@ func (x *Execution) OpenTable(root uint32, defaults []query.Value) (*Table, erro
 
 // scanSample returns the number of rows that it has passed to consume.
 func (s *Scan) scanSample(x *Execution, columns []*Column, consume consumer) (rowCount int) {
-	w, reader := x.workers[0], s.newReader(columns)
+	w, reader := x.workers[0], s.newReader(x.workers[0], columns)
 	defer w.release(w.getMark())
 	defer reader.memory.resize(&x.memory, 0)
 	for pages := range slices.Chunk(s.Table.sample, leavesPerRead/4*len(fileformat.Page{})) {

@@ -218,14 +218,15 @@ func convertBool(isTrue bool) int64 {
 // growingVector holds copies of values beyond the end of their batch.
 type growingVector struct {
 	vector
-	class class
-	// slab has room for the next bytes. contentBytes counts all that were copied.
+	memory *account
+	// slab is the free end of the last of slabs. contentBytes is the size of all.
+	slabs        [][]byte
 	slab         []byte
 	contentBytes int
 }
 
-func newGrowingVector(c class) *growingVector {
-	g := &growingVector{class: c, vector: vector{isDecimal: c == classDecimal}}
+func newGrowingVector(m *account, c class) *growingVector {
+	g := &growingVector{memory: m, vector: vector{isDecimal: c == classDecimal}}
 	if c == classValue {
 		g.values = []query.Value{}
 	}
@@ -238,25 +239,26 @@ func (g *growingVector) measureBytes() int {
 
 func (g *growingVector) removeRows() {
 	clear(g.values)
-	g.words, g.nulls, g.values, g.slab, g.contentBytes = g.words[:0], nil, g.values[:0], nil, 0
+	for _, slab := range g.slabs {
+		free(g.memory, slab)
+	}
+	free(g.memory, g.nulls)
+	g.words, g.nulls, g.values, g.slabs, g.slab, g.contentBytes = g.words[:0], nil, g.values[:0], g.slabs[:0], nil, 0
+}
+
+// free follows the last use of g.
+func (g *growingVector) free() {
+	g.removeRows()
+	free(g.memory, g.words)
 }
 
 // resize appends zeros, or NULL to values.
 func (g *growingVector) resize(rowCount int) {
 	if g.values != nil {
-		g.values = extend(g.values, rowCount)
-	} else if g.words = extend(g.words, rowCount); g.nulls != nil {
-		g.nulls = extend(g.nulls, rowCount)
+		g.values = extendOnHeap(g.values, rowCount)
+	} else if g.words = extend(g.memory, g.words, rowCount); g.nulls != nil {
+		g.nulls = extend(g.memory, g.nulls, rowCount)
 	}
-}
-
-// extend appends zeros up to length. It doubles the capacity, where append would add a quarter.
-func extend[T any](elements []T, length int) []T {
-	if length > cap(elements) {
-		elements = append(make([]T, 0, max(length, 2*cap(elements))), elements...)
-	}
-	clear(elements[len(elements):length])
-	return elements[:length]
 }
 
 // adoptForm must precede setRow with source.
@@ -268,10 +270,12 @@ func (g *growingVector) adoptForm(a *arena, source *vector) {
 			values[row] = g.copyValue(g.getValue(a, row))
 			a.release(start)
 		}
+		free(g.memory, g.words)
+		free(g.memory, g.nulls)
 		g.vector = vector{values: values}
 	}
 	if g.values == nil && g.nulls == nil && source.nulls != nil {
-		g.nulls = make([]bool, len(g.words), cap(g.words)+1)
+		g.nulls = allocateZeros[bool](g.memory, len(g.words))
 	}
 }
 
@@ -296,8 +300,8 @@ func (g *growingVector) copyValue(value query.Value) query.Value {
 	const minSlabBytes, maxSlabBytes = 256, 32 << 10
 	content := value.Bytes()
 	if len(content) > len(g.slab) {
-		g.slab = make([]byte, max(len(content), min(max(g.contentBytes, minSlabBytes), maxSlabBytes)))
-		g.contentBytes += len(g.slab)
+		g.slab = allocate[byte](g.memory, max(len(content), min(max(g.contentBytes, minSlabBytes), maxSlabBytes)))
+		g.slabs, g.contentBytes = append(g.slabs, g.slab), g.contentBytes+len(g.slab)
 	}
 	copied := g.slab[:copy(g.slab, content)]
 	g.slab = g.slab[len(copied):]

@@ -71,7 +71,7 @@ func (n *Window) run(x *Execution, r request, consume consumer) {
 	// The arguments are stored as values, which an accumulator may retain.
 	rows := x.newSpool(slices.Concat(make([]*Column, partitionLengthField+1+len(arguments)), passed), 0)
 	n.Input.run(x, input, func(b *batch) {
-		a, lengths, partitionVectors := &b.arena, b.newWords(b.rowCount, classInteger), b.getColumns(n.PartitionKeys)
+		a, lengths, partitionVectors := b.arena, b.newWords(b.rowCount, classInteger), b.getColumns(n.PartitionKeys)
 		for row := range lengths.words {
 			a.scratch = appendSortKey(a.scratch[:0], keys[:len(n.PartitionKeys)], partitionVectors, row)
 			lengths.words[row] = int64(len(a.scratch))
@@ -117,7 +117,7 @@ func (n *Window) emitResults(sorted *windowRows, consume consumer) {
 				position.row++
 			}
 			for index, c := range n.Calls {
-				b.columns[c.Result.id] = results[index].convertToWords(&w.arena, c.Result.class)
+				b.columns[c.Result.id] = results[index].convertToWords(w.arena, c.Result.class)
 			}
 			consume(b)
 		})

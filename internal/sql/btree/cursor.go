@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"quorate/internal/sql/fileformat"
 )
@@ -174,10 +176,13 @@ func (t Tree) ReadRootLevel() (Level, error) {
 	return Level{[]uint32{t.Root}, len(edge) - 1}, err
 }
 
+var idleBuffers = sync.Pool{New: func() any { return new(pageBuffers) }}
+
 // Descend returns the first level from level down that has at least minPageCount pages, or else the leaves. It omits the
 // pages that cannot have rows in rowids.
 func (t Tree) Descend(level Level, rowids RowidRange, minPageCount int) (Level, error) {
-	t.buffers = &pageBuffers{}
+	t.buffers = idleBuffers.Get().(*pageBuffers)
+	defer idleBuffers.Put(t.buffers)
 	for level.Height > 0 && len(level.Pages) < minPageCount {
 		var children []uint32
 		for _, number := range level.Pages {
@@ -201,6 +206,7 @@ func (p *storedPage) appendChildren(children []uint32, rowids RowidRange) ([]uin
 	}
 	first, _, firstError := p.searchCells(compareWithRowid(rowids.First))
 	last, _, err := p.searchCells(compareWithRowid(rowids.Last))
+	children = slices.Grow(children, max(last-first+1, 0))
 	for err = cmp.Or(firstError, err); first <= last && err == nil; first++ {
 		var child uint32
 		child, err = p.getChild(first)

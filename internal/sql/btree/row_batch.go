@@ -47,13 +47,13 @@ type RowBatch struct {
 	locations, defaults []location
 }
 
-// NewRowBatch returns a batch for the first len(defaults) fields of the table t. A row that ends earlier has the
-// values of defaults.
-func NewRowBatch(t Tree, defaults []query.Value) *RowBatch {
-	b := &RowBatch{tree: t, data: slices.Grow(AppendRecord(nil, defaults), paddingBytes), defaults: make([]location, len(defaults))}
+// Reset makes b an empty batch for the first len(defaults) fields of the table t. A row that ends earlier has the values
+// of defaults.
+func (b *RowBatch) Reset(t Tree, defaults []query.Value) {
+	b.tree, b.data, b.defaults = t, slices.Grow(AppendRecord(b.data[:0], defaults), paddingBytes), make([]location, len(defaults))
 	b.pagesStart, b.pagesEnd = len(b.data), len(b.data)
 	b.locateFields(b.defaults, 0, len(b.data))
-	return b
+	b.RemoveRows()
 }
 
 // SizeBytes returns the memory of b.
