@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/types"
 	"quorate/internal/postgres/vector"
 	"quorate/internal/query"
@@ -19,25 +20,6 @@ var operatorOutcomes = map[string]vector.Outcomes{
 
 func getCollation(expression ir.Expr) types.Collation {
 	return expression.GetType().Type.GetBase().Collation
-}
-
-// timeTypes lists the types whose mixed comparisons convert an operand to the later of the two.
-var timeTypes = []*types.Type{types.Date, types.Timestamp, types.Timestamptz}
-
-// unifyTimeTypes returns an equality of two different time types as a native one, and any other call as it is.
-func unifyTimeTypes(call *ir.Call) *ir.Call {
-	if call.Operator == nil || call.Function.Native != "" || call.Operator.Name != "=" {
-		return call
-	}
-	ranks := []int{slices.Index(timeTypes, call.Operator.Left), slices.Index(timeTypes, call.Operator.Right)}
-	if slices.Min(ranks) < 0 {
-		return call
-	}
-	common, arguments, narrow := timeTypes[slices.Max(ranks)], slices.Clone(call.Arguments), slices.Index(ranks, slices.Min(ranks))
-	cast := builtin.FindCast(timeTypes[ranks[narrow]], common).Function
-	arguments[narrow] = &ir.Cast{Typed: ir.NewTyped(common), Operand: arguments[narrow], Method: ir.CastFunction, Function: cast}
-	equality := findOperator("=", common, common)
-	return &ir.Call{Typed: call.Typed, Function: equality.Function, Operator: equality, Arguments: arguments}
 }
 
 // findOperator returns nil if there is none.
@@ -63,7 +45,7 @@ func (p *planner) compileComparison(call *ir.Call) vector.Expression {
 		return nil
 	}
 	argumentTypes := listTypes(call.Arguments)
-	if len(argumentTypes) != 2 || !slices.Contains(timeTypes, argumentTypes[0]) || !slices.Contains(timeTypes, argumentTypes[1]) {
+	if len(argumentTypes) != 2 || !slices.Contains(optimize.TimeTypes, argumentTypes[0]) || !slices.Contains(optimize.TimeTypes, argumentTypes[1]) {
 		return nil
 	}
 	operands := p.compileList(call.Arguments)

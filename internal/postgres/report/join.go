@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/optimize"
 	"quorate/internal/postgres/vector"
 )
 
@@ -44,7 +45,7 @@ func splitKeys(terms []ir.Expr, rightSources []*ir.Source) (keys []keyPair, othe
 	for _, term := range terms {
 		call, isCall := term.(*ir.Call)
 		if isCall {
-			call = unifyTimeTypes(call)
+			call = optimize.UnifyTimeTypes(call)
 		}
 		if !isCall || call.Function.Native != "=" || !vector.IsKeyType(call.Arguments[0].GetType().Type) || getCollation(call.Arguments[0]) != getCollation(call.Arguments[1]) {
 			others = append(others, term)
