@@ -233,7 +233,7 @@ func (i *indexSearch) listRowids(x *Execution, maxCount int) (rowids []int64, is
 		}
 		var found []int64
 		addRowid := func(rowid int64) bool {
-			if found = append(found, rowid); len(found)%rowsPerCheck == 0 {
+			if found = append(grow(w.memory, found, 1), rowid); len(found)%rowsPerCheck == 0 {
 				totalCount.Add(rowsPerCheck)
 				w.checkProgress()
 			}
@@ -247,28 +247,33 @@ func (i *indexSearch) listRowids(x *Execution, maxCount int) (rowids []int64, is
 		}
 		lists[index] = found
 	})
-	if totalCount.Load() > int64(maxCount) {
-		return nil, false
+	for _, list := range lists {
+		if isComplete = totalCount.Load() <= int64(maxCount); isComplete {
+			rowids = append(grow(&x.memory, rowids, len(list)), list...)
+		}
+		free(&x.memory, list)
 	}
-	return sortRowids(slices.Concat(lists...)), true
+	sortRowids(&x.memory, rowids)
+	return rowids, isComplete || len(lists) == 0
 }
 
 // sortRowids takes distinct rowids.
-func sortRowids(rowids []int64) []int64 {
+func sortRowids(m *account, rowids []int64) {
 	const maxBitsPerRowid = 128
 	if slices.IsSorted(rowids) {
-		return rowids
+		return
 	}
 	lowest := slices.Min(rowids)
 	span := uint64(slices.Max(rowids) - lowest)
 	if span/maxBitsPerRowid > uint64(len(rowids)) {
 		slices.Sort(rowids)
-		return rowids
+		return
 	}
-	bitmap := make([]uint64, span/64+1)
+	bitmap := allocateZeros[uint64](m, int(span/64+1))
 	for _, rowid := range rowids {
 		bit := uint64(rowid - lowest)
 		bitmap[bit/64] |= 1 << (bit % 64)
 	}
-	return listSetBits(bitmap, lowest, len(rowids))
+	_ = slices.AppendSeq(rowids[:0], iterateSetBits(bitmap, lowest)) // It overwrites all of rowids.
+	free(m, bitmap)
 }

@@ -2,6 +2,7 @@ package vector
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -95,7 +96,7 @@ func (k *keySet) findBit(word int64) uint64 {
 // listValues returns the distinct keys in ascending order.
 func (k *keySet) listValues() (values []query.Value) {
 	if values = make([]query.Value, 0, k.rows.rowCount); k.isExact {
-		for _, integer := range listSetBits(k.bitmap, k.lowest, k.rows.rowCount) {
+		for integer := range iterateSetBits(k.bitmap, k.lowest) {
 			values = append(values, query.NewInteger(integer))
 		}
 		return values
@@ -107,14 +108,17 @@ func (k *keySet) listValues() (values []query.Value) {
 	}), k.column.Type.Collation)
 }
 
-func listSetBits(bitmap []uint64, lowest int64, capacity int) []int64 {
-	integers := make([]int64, 0, capacity)
-	for index, word := range bitmap {
-		for ; word != 0; word &= word - 1 {
-			integers = append(integers, lowest+int64(64*index+bits.TrailingZeros64(word)))
+// iterateSetBits yields lowest plus the index of each bit that is set.
+func iterateSetBits(bitmap []uint64, lowest int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for index, word := range bitmap {
+			for ; word != 0; word &= word - 1 {
+				if !yield(lowest + int64(64*index+bits.TrailingZeros64(word))) {
+					return
+				}
+			}
 		}
 	}
-	return integers
 }
 
 // prepareFilters returns the filters that may help a scan of rowCount rows, those with the fewest keys first.

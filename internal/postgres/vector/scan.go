@@ -77,6 +77,7 @@ func (s *Scan) run(x *Execution, r request, consume consumer) {
 	var held reservation
 	if rowids, isFound := s.searchIndexes(x, filters, &held); isFound {
 		s.fetchRows(x, rowids, startTask)
+		free(&x.memory, rowids)
 	} else {
 		s.scanLeaves(x, startTask)
 	}
