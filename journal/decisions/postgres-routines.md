@@ -45,5 +45,5 @@ Single runs through psql on 3 cores of a busy machine, in ms:
 - A procedure is a function without a result that only `CALL` may name. `COMMIT` in one would end the statement's own transaction, and is refused, as are output parameters.
 - A cursor holds all its rows from `OPEN` on, and cannot leave its call.
 - A function that a query calls for each row compiles its SQLite statements again at each call.
-- `SET` in a body is refused: the session, not the statement, enforces timeouts.
+- A timeout that a body sets applies only from the client's next statement on, because the session enforces it.
 - `docs/postgres-functions.md` lists the refusals and the differences.

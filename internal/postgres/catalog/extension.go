@@ -47,6 +47,7 @@ var AvailableExtensions = []AvailableExtension{
 	{"fuzzystrmatch", "1.2", "determine similarities and distance between strings"},
 	{"hstore", "1.8", "data type for storing sets of (key, value) pairs"},
 	{"ltree", "1.3", "data type for hierarchical tree-like structures"},
+	{"pg_stat_statements", "1.12", "track planning and execution statistics of all SQL statements executed"},
 	{"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"},
 	{"pgcrypto", "1.4", "cryptographic functions"},
 	{"unaccent", "1.1", "text search dictionary that removes accents"},

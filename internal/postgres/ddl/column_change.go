@@ -213,5 +213,11 @@ func checkConvertedForeignKeys(c *change, oid catalog.OID) {
 	}
 	for _, key := range c.Scope.ListReferencingKeys(oid) {
 		checkForeignKeyColumns(c, key.Table, key.Constraint)
+		if former := c.before.FindRelationByOID(oid); former != nil && slices.ContainsFunc(key.ForeignKey.Columns, func(number int) bool {
+			column := table.GetColumn(number)
+			return number <= len(former.Columns) && (former.GetColumn(number).Type != column.Type || former.GetColumn(number).Modifier != column.Modifier)
+		}) {
+			c.changedOIDs[key.Table.OID] = true // Its columns may now be the narrower ones.
+		}
 	}
 }

@@ -284,10 +284,6 @@ func checkForeignKeyColumns(c *change, table *catalog.Relation, constraint *cata
 		// SQLite's actions do not check the constraints of a domain.
 		refuseIf(own.Base != nil && (key.OnDelete == catalog.ActionSetNull || key.OnUpdate == catalog.ActionSetNull || setsDefault(key) ||
 			key.OnUpdate == catalog.ActionCascade && own.OID != other.OID), "a foreign key's action that assigns a column of a domain")
-		referencedModifier := referenced.Modifier
-		if other.Base != nil {
-			referencedModifier = other.BaseModifier
-		}
 		own, other = own.GetBase(), other.GetBase()
 		areStrings := own.Category == types.CategoryString && other.Category == types.CategoryString
 		switch {
@@ -304,8 +300,16 @@ func checkForeignKeyColumns(c *change, table *catalog.Relation, constraint *cata
 				fail(sqlstate.SyntaxError, "invalid action for foreign key constraint containing generated column")
 			}
 		}
-		// SQLite would copy a key without checking the range or length of the referencing column.
-		isNarrower := isInteger(own.OID) && own.Length < other.Length || column.Modifier >= 0 && (referencedModifier < 0 || column.Modifier < referencedModifier)
-		refuseIf(isNarrower && key.OnUpdate == catalog.ActionCascade, "ON UPDATE CASCADE into a column of a narrower type")
+		refuseIf(key.OnUpdate == catalog.ActionCascade && isNarrower(c.Scope.Database, column, referenced) && column.Type != types.Varchar.OID && !isInteger(column.Type),
+			"ON UPDATE CASCADE into a column of a narrower type")
 	}
+}
+
+// isNarrower reports whether a value of referenced may exceed the range or the length of column.
+func isNarrower(database *catalog.Database, column, referenced *catalog.Column) bool {
+	own, other, modifier := database.GetType(column.Type).GetBase(), database.GetType(referenced.Type), referenced.Modifier
+	if other.Base != nil {
+		modifier = other.BaseModifier
+	}
+	return isInteger(own.OID) && own.Length < other.GetBase().Length || column.Modifier >= 0 && (modifier < 0 || column.Modifier < modifier)
 }

@@ -158,15 +158,30 @@ func (w definitionWriter) formatTable(table *catalog.Relation, hasConstraints bo
 			if key.IsMatchFull && len(key.Columns) > 1 {
 				elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s)`, constraint.OID, formatMatchFull(constraint.Columns)))
 			}
+			elements = append(elements, w.listCascadeChecks(table, &constraint)...)
 			sql := fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s (%s) ON UPDATE %s ON DELETE %s", FormatColumns(constraint.Columns),
 				w.database.FindRelationByOID(key.Table).GetSource(), FormatColumns(key.Columns), key.OnUpdate.GetKeywords(), key.OnDelete.GetKeywords())
-			if constraint.IsInitiallyDeferred {
+			if constraint.IsDeferrable { // While it is immediate, package engine checks it after each statement.
 				sql += " DEFERRABLE INITIALLY DEFERRED"
 			}
 			elements = append(elements, sql)
 		}
 	}
 	return "CREATE TABLE " + table.GetSource() + " (" + strings.Join(elements, ", ") + ")"
+}
+
+// listCascadeChecks makes ON UPDATE CASCADE fail as an assignment does, since SQLite copies a key without a conversion.
+func (w definitionWriter) listCascadeChecks(table *catalog.Relation, constraint *catalog.Constraint) (elements []string) {
+	key, parent := constraint.ForeignKey, w.database.FindRelationByOID(constraint.ForeignKey.Table)
+	for index, number := range constraint.Columns {
+		if column := table.GetColumn(number); key.OnUpdate == catalog.ActionCascade && isNarrower(w.database, column, parent.GetColumn(key.Columns[index])) {
+			name, widestType := types.QuoteIdentifier(column.Name), map[bool]string{false: "text", true: "bigint"}[isInteger(column.Type)]
+			target := ir.Typed{Type: w.database.GetType(column.Type), Modifier: column.Modifier}
+			assigned := lowerExpression(w.database, w.loadExpression(table, &catalog.Expression{SQL: name + "::" + widestType}, target))
+			elements = append(elements, fmt.Sprintf(`CONSTRAINT "%d" CHECK (%s = %s)`, constraint.OID, assigned, catalog.GetColumnStorageName(number)))
+		}
+	}
+	return elements
 }
 
 // formatKeys returns the SQL of each key of index, without its order.

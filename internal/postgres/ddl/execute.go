@@ -155,6 +155,8 @@ func editCatalog(c *change, node *ast.Node) string {
 	case *ast.Node_CreateExtensionStmt:
 		c.requirePrivilege(c.before, catalog.PrivilegeCreate)
 		return createExtension(c, statement.CreateExtensionStmt)
+	case *ast.Node_AlterExtensionStmt:
+		return updateExtension(c, statement.AlterExtensionStmt)
 	case *ast.Node_AlterTableStmt:
 		return alterTable(c, statement.AlterTableStmt)
 	case *ast.Node_AlterSeqStmt:

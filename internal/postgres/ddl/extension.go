@@ -40,6 +40,10 @@ func createExtension(c *change, statement *ast.CreateExtensionStmt) string {
 			fail(sqlstate.DuplicateObject, `type "%s" already exists`, dataType.Name)
 		}
 	}
+	if name == "pg_stat_statements" { // The dumps of most hosted databases have it.
+		notice := c.addNotice("01000", `extension "%s" is only recorded: its views and functions do not exist`, name)
+		notice.Severity, notice.Hint = "WARNING", "Use the diagnosis of Quorate for the statistics of statements."
+	}
 	c.putObject(&catalog.Extension{Header: header})
 	return tag
 }
@@ -52,4 +56,11 @@ func findExtension(c *change, name string, isOptional bool) *catalog.Extension {
 		c.failOrSkip(isOptional, sqlstate.UndefinedObject, `extension "%s" does not exist`, name)
 	}
 	return extension
+}
+
+// updateExtension changes nothing, because each extension has one version.
+func updateExtension(c *change, statement *ast.AlterExtensionStmt) string {
+	refuseIf(statement.Options != nil, "ALTER EXTENSION ... UPDATE TO")
+	c.requireOwner(findExtension(c, statement.Extname, false))
+	return "ALTER EXTENSION"
 }

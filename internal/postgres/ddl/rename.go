@@ -235,7 +235,9 @@ func setComment(c *change, statement *ast.CommentStmt) string {
 	case ast.ObjectType_OBJECT_DATABASE, ast.ObjectType_OBJECT_SCHEMA:
 		setOwnedComment(resolveSecurable(c, statement.Objtype, statement.Object))
 	case ast.ObjectType_OBJECT_EXTENSION:
-		setOwnedComment(findExtension(c, name, false))
+		if name != proceduralExtension || text != "PL/pgSQL procedural language" { // Dumps of old releases set this, its own comment.
+			setOwnedComment(findExtension(c, name, false))
+		}
 	case ast.ObjectType_OBJECT_ROLE:
 		c.requireSuperuser("comment on a role")
 		c.editRole(c.findExistingRole(&ast.RoleSpec{Rolename: name}, false).OID, func(role *catalog.Role) { role.Comment = text })

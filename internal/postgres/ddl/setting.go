@@ -10,14 +10,16 @@ import (
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/settings"
 	"quorate/internal/postgres/types"
+	"quorate/internal/query"
 )
 
-// getSettingValue returns the normalized value of SET ... TO or FROM CURRENT.
-func getSettingValue(c *change, statement *ast.VariableSetStmt) string {
+// GetSettingValue returns the normalized value of SET ... TO or FROM CURRENT.
+func GetSettingValue(current *query.Settings, statement *ast.VariableSetStmt) (_ string, err error) {
+	defer recoverFailure(&err)
 	name := strings.ToLower(statement.Name)
 	if statement.Kind == ast.VariableSetKind_VAR_SET_CURRENT {
-		value, _ := settings.GetValue(c.Settings, name)
-		return checkResult(settings.Normalize(name, value))
+		value, _ := settings.GetValue(current, name)
+		return settings.Normalize(name, value)
 	}
 	refuseIf(statement.Kind != ast.VariableSetKind_VAR_SET_VALUE, "this form of SET")
 	elements := make([]string, len(statement.Args))
@@ -33,7 +35,7 @@ func getSettingValue(c *change, statement *ast.VariableSetStmt) string {
 			elements[index] = constant.GetSval().GetSval() + constant.GetFval().GetFval()
 		}
 	}
-	return checkResult(settings.Normalize(name, strings.Join(elements, ", ")))
+	return settings.Normalize(name, strings.Join(elements, ", "))
 }
 
 // applySetting returns a copy of list, whose elements are name=value, after SET or RESET.
@@ -46,10 +48,10 @@ func applySetting(c *change, list []string, statement *ast.VariableSetStmt) []st
 	case statement.Kind == ast.VariableSetKind_VAR_RESET || statement.Kind == ast.VariableSetKind_VAR_SET_DEFAULT:
 		return append([]string(nil), slices.DeleteFunc(list, func(element string) bool { return strings.HasPrefix(element, prefix) })...)
 	case index >= 0:
-		list[index] = prefix + getSettingValue(c, statement)
+		list[index] = prefix + checkResult(GetSettingValue(c.Settings, statement))
 		return list
 	}
-	return append(list, prefix+getSettingValue(c, statement))
+	return append(list, prefix+checkResult(GetSettingValue(c.Settings, statement)))
 }
 
 func applyRoutineSetting(c *change, routine *catalog.Routine, statement *ast.VariableSetStmt) {

@@ -106,10 +106,10 @@ func (s storageChange) checkPendingViolations() {
 	}
 	for _, table := range s.relations[catalog.KindTable] {
 		isDeferred := func(constraint catalog.Constraint) bool {
-			return constraint.IsInitiallyDeferred && constraint.ForeignKey != nil
+			return constraint.IsDeferrable && constraint.ForeignKey != nil
 		}
 		if slices.ContainsFunc(table.before.Constraints, isDeferred) ||
-			slices.ContainsFunc(s.before.ListReferencingKeys(table.before.OID), func(key catalog.TableConstraint) bool { return key.IsInitiallyDeferred }) {
+			slices.ContainsFunc(s.before.ListReferencingKeys(table.before.OID), func(key catalog.TableConstraint) bool { return key.IsDeferrable }) {
 			fail(sqlstate.ObjectInUse, `cannot alter table "%s" because it has pending trigger events`, table.before.Name)
 		}
 	}

@@ -97,8 +97,11 @@ func (v Violations) NewNotNullError(table *catalog.Relation, column *catalog.Col
 // NewCheckError reports a violated check, which may be that of a foreign key with MATCH FULL.
 func (v Violations) NewCheckError(table *catalog.Relation, constraint *catalog.Constraint, row []query.Value) *query.Error {
 	if constraint.ForeignKey != nil {
-		return v.NewMissingParentError(catalog.TableConstraint{Table: table, Constraint: constraint}, nil).
-			WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
+		err := v.NewMissingParentError(catalog.TableConstraint{Table: table, Constraint: constraint}, nil)
+		if constraint.ForeignKey.IsMatchFull {
+			err.Detail = "MATCH FULL does not allow mixing of null and nonnull key values."
+		}
+		return err
 	}
 	return v.newError(table, constraint.Name, v.describeRow(table, row), sqlstate.CheckViolation,
 		`new row for relation "%s" violates check constraint "%s"`, table.Name, constraint.Name)

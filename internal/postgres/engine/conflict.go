@@ -125,7 +125,12 @@ func (e *Executor) isDeferred(constraint *catalog.Constraint) bool {
 }
 
 // CheckConflicts ends a write.
-func (e *Executor) CheckConflicts() error { return e.checkChangedRows(false) }
+func (e *Executor) CheckConflicts() error {
+	if err := e.checkChangedRows(false); err != nil {
+		return err
+	}
+	return e.checkImmediateKeys()
+}
 
 // checkChangedRows takes isApplication for the rows that a transaction at read committed has logged.
 func (e *Executor) checkChangedRows(isApplication bool) error {

@@ -330,7 +330,7 @@ func (e *Executor) runSteps(plan boundPlan, inputs *lower.Inputs, results query.
 			return 0, err
 		}
 	}
-	return rowCount, e.checkImmediateKeys()
+	return rowCount, nil
 }
 
 // rowDelivery receives the rows of one step.

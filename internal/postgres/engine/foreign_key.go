@@ -37,8 +37,10 @@ type keyRecorder struct {
 	// immediate belongs to the statement and deferred to the transaction. Each holds packed rows: the kind of change, the
 	// OIDs of the referencing table and of the constraint, and the key.
 	immediate, deferred []byte
-	keysByTable         map[*rowchange.Table]*tableKeys
-	values              []query.Value
+	// checkedBytes is the part of immediate that Executor.checkImmediateKeys has seen.
+	checkedBytes int
+	keysByTable  map[*rowchange.Table]*tableKeys
+	values       []query.Value
 }
 
 // tableKeys holds the foreign keys of a table, and those that reference it.
@@ -107,7 +109,7 @@ func canDeferForeignKeys(statement *ir.Statement) bool {
 	hasJoiningKey := false
 	for _, table := range catalog.ListObjects[*catalog.Relation](statement.Database) {
 		for _, key := range listOwnKeys(table) {
-			if key.IsInitiallyDeferred {
+			if key.IsDeferrable {
 				return false
 			}
 			hasJoiningKey = hasJoiningKey || isWritten(table.OID) && isWritten(key.ForeignKey.Table)
@@ -149,12 +151,12 @@ func (v *ViolationRecorder) RecordChange(change *rowchange.Change) {
 	if change.HasSide(rowchange.New) {
 		kind, action = updateOfParent, func(key *catalog.ForeignKey) catalog.Action { return key.OnUpdate }
 		for _, key := range keys.own {
-			v.recordKey(changeOfChild, key, key.IsInitiallyDeferred, change, rowchange.New, key.Columns)
+			v.recordKey(changeOfChild, key, v.executor.isDeferred(key.Constraint), change, rowchange.New, key.Columns)
 		}
 	}
 	for _, key := range keys.referencing {
 		if taken := action(key.ForeignKey); change.HasSide(rowchange.Old) && (taken == catalog.ActionNone || taken == catalog.ActionRestrict) {
-			v.recordKey(kind, key, key.IsInitiallyDeferred && taken == catalog.ActionNone, change, rowchange.Old, key.ForeignKey.Columns)
+			v.recordKey(kind, key, v.executor.isDeferred(key.Constraint) && taken == catalog.ActionNone, change, rowchange.Old, key.ForeignKey.Columns)
 		}
 	}
 }
@@ -228,7 +230,7 @@ func (e *Executor) explainForeignKey(isRestricted bool) *query.Error {
 		for _, key := range listOwnKeys(table) {
 			values := ddl.SelectKey(row, key.Columns)
 			hasNull := slices.ContainsFunc(values, func(value query.Value) bool { return value.Kind() == query.KindNull })
-			if !hasNull && !key.IsInitiallyDeferred && !e.hasKey(e.names.scope.FindRelationByOID(key.ForeignKey.Table), key.ForeignKey.Columns, values) {
+			if !hasNull && !key.IsDeferrable && !e.hasKey(e.names.scope.FindRelationByOID(key.ForeignKey.Table), key.ForeignKey.Columns, values) {
 				return e.getViolations().NewMissingParentError(key, values)
 			}
 		}
@@ -261,21 +263,32 @@ func (e *Executor) CheckDeferredKeys() error {
 	return violation
 }
 
-// checkImmediateKeys ends a statement. SQLite still defers the keys that SET CONSTRAINTS has made immediate.
+// checkImmediateKeys ends a write. SQLite defers every deferrable key, also while that is immediate.
 func (e *Executor) checkImmediateKeys() error {
-	immediateKeys := e.transaction.immediateKeys
-	if len(immediateKeys) == 0 || !e.connection.HasDeferredViolations() {
+	v := &e.Violations
+	if v.checkedBytes == len(v.immediate) && len(v.immediate) <= maxRecordedKeyBytes {
 		return nil
 	}
-	violation := e.findViolation(e.Violations.deferred, true, func(key catalog.TableConstraint, _ catalog.Action) bool { return immediateKeys[key.OID] })
-	if violation != nil {
-		return violation
+	recorded := v.immediate[v.checkedBytes:]
+	v.checkedBytes = len(v.immediate)
+	return e.checkRecordedKeys(recorded, len(v.immediate) <= maxRecordedKeyBytes)
+}
+
+// checkRecordedKeys checks the deferrable keys that are immediate. It scans their tables unless recorded isComplete.
+func (e *Executor) checkRecordedKeys(recorded []byte, isComplete bool) error {
+	if !e.connection.HasDeferredViolations() {
+		return nil
 	}
-	if len(e.Violations.deferred) <= maxRecordedKeyBytes {
+	isChecked := func(key catalog.TableConstraint, _ catalog.Action) bool {
+		return key.IsDeferrable && !e.isDeferred(key.Constraint)
+	}
+	if violation := e.findViolation(recorded, true, isChecked); violation != nil {
+		return violation
+	} else if isComplete {
 		return nil
 	}
 	for _, key := range e.listDeferrableKeys() {
-		if immediateKeys[key.OID] && key.ForeignKey != nil && !key.Table.SkipsForeignKeys {
+		if key.ForeignKey != nil && !key.Table.SkipsForeignKeys && isChecked(key, "") {
 			if err := e.getViolations().ValidateForeignKey(e.QueryRow, key); err != nil {
 				return err
 			}
@@ -334,9 +347,6 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	for _, key := range keys {
 		if statement.Deferred && !key.IsDeferrable {
 			return query.NewSQLError(sqlstate.WrongObjectType, `constraint "%s" is not deferrable`, key.Name)
-		} else if statement.Deferred && !key.IsInitiallyDeferred && key.ForeignKey != nil && key.Table.Bound == nil {
-			return query.NewSQLError(sqlstate.FeatureNotSupported, `deferring constraint "%s", which is INITIALLY IMMEDIATE, is not supported`, key.Name).
-				WithHint("Declare the constraint INITIALLY DEFERRED.")
 		}
 	}
 	if len(keys) == 0 {
@@ -353,7 +363,7 @@ func (e *Executor) setConstraints(statement *ast.ConstraintsSetStmt) error {
 	}
 	err := e.routines.FireDeferredTriggers(func(trigger *catalog.Trigger) bool { return !e.isTriggerDeferred(trigger) })
 	if err == nil {
-		err = cmp.Or(e.checkImmediateKeys(), e.checkDeferredConflicts(false))
+		err = cmp.Or(e.checkRecordedKeys(e.Violations.deferred, len(e.Violations.deferred) <= maxRecordedKeyBytes), e.checkDeferredConflicts(false))
 	}
 	if err != nil {
 		e.transaction.immediateKeys = previous

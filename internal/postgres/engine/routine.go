@@ -103,6 +103,8 @@ func (h routineHost) RunDefinition(sql string, node *ast.Node) (rowCount int64, 
 		err = h.runBlock(statement.DoStmt)
 	case *ast.Node_LockStmt:
 		return 0, h.lockTables(statement.LockStmt)
+	case *ast.Node_VariableSetStmt:
+		return 0, h.runSet(statement.VariableSetStmt)
 	case *ast.Node_NotifyStmt:
 		return 0, h.addNotification(statement.NotifyStmt.Conditionname, statement.NotifyStmt.Payload)
 	case *ast.Node_ConstraintsSetStmt:
@@ -178,15 +180,11 @@ func (e *Executor) needsRowCopy(table *catalog.Relation, copied []*catalog.Colum
 
 // copyRowByRow reads the open copySource.
 func (e *Executor) copyRowByRow(table *catalog.Relation, columns []*catalog.Column) (rowCount int64, err error) {
-	rowCount, err = e.routines.InsertRows(table, columns, func() ([]query.Value, error) {
+	return e.routines.InsertRows(table, columns, func() ([]query.Value, error) {
 		row, err := e.copySource.readRow()
 		if len(row) > directColumnCount {
 			row, _ = types.CutRow(slices.Clip(row[:directColumnCount]), row[directColumnCount].Bytes())
 		}
 		return row, err
 	})
-	if err != nil {
-		return 0, err
-	}
-	return rowCount, e.checkImmediateKeys()
 }

@@ -4,7 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"quorate/internal/postgres/ddl"
 	"quorate/internal/postgres/settings"
+	"quorate/internal/postgres/types"
 	"quorate/internal/query"
 )
 
@@ -68,4 +72,17 @@ func (h routineHost) SwitchSetting(settingName, value string) (restore func() er
 		}
 		return h.replaceSettings(saved)
 	}, h.replaceSettings(saved.WithValue(settingName, value))
+}
+
+// runSet implements SET and RESET in a routine as set_config.
+func (h routineHost) runSet(statement *ast.VariableSetStmt) error {
+	var value query.Value
+	if statement.Kind != ast.VariableSetKind_VAR_RESET && statement.Kind != ast.VariableSetKind_VAR_SET_DEFAULT {
+		text, err := ddl.GetSettingValue(h.statement.Settings, statement)
+		if value = query.NewText(text); err != nil {
+			return err
+		}
+	}
+	_, err := h.callSetConfig([]query.Value{query.NewText(statement.Name), value, types.NewBool(statement.IsLocal)})
+	return err
 }

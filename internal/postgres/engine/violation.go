@@ -65,7 +65,7 @@ func (v *ViolationRecorder) RecordFailedRow(tableName string, rowid int64, getCo
 
 func (v *ViolationRecorder) endStatement() {
 	v.failedTable, v.failedRow, v.isRecording, v.immediate = nil, nil, false, nil
-	v.watchesNotifications, v.hasPendingNotifications = false, false
+	v.watchesNotifications, v.hasPendingNotifications, v.checkedBytes = false, false, 0
 	v.conflicts.changedRowids, v.conflicts.removedKeys, v.conflicts.isPaused = nil, nil, false
 }
 

@@ -15,6 +15,9 @@ import (
 
 // runDefinition runs a statement that is no query or write. Only the query of CREATE TABLE AS can read variables.
 func (f *frame) runDefinition(sql string, node *ast.Node, stack variableStack) (rowCount int64, err error) {
+	if node.GetVariableSetStmt() != nil {
+		return f.runner.Host.RunDefinition(sql, node)
+	}
 	if f.runner.writeDepth > 0 && node.GetNotifyStmt() == nil && node.GetLockStmt() == nil {
 		return 0, query.NewSQLError(sqlstate.FeatureNotSupported, "a definition in a BEFORE trigger, or in a trigger on TRUNCATE, is not supported")
 	}

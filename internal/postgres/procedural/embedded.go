@@ -3,6 +3,8 @@ package procedural
 import (
 	"errors"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/types"
@@ -76,6 +78,11 @@ func (h *embeddedHost) RunSQL(sql string, arguments []query.Value, _ bool, visit
 
 func (*embeddedHost) BeginWrite(verb string, _ bool) error {
 	return query.NewSQLError(sqlstate.FeatureNotSupported, "%s in a function of an index, a check or a generated column is not supported", verb)
+}
+
+// RunDefinition receives only SET.
+func (h *embeddedHost) RunDefinition(string, *ast.Node) (int64, error) {
+	return 0, h.BeginWrite("SET", true)
 }
 
 func (*embeddedHost) AddNotice(query.Notice)               {}

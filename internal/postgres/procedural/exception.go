@@ -79,6 +79,9 @@ var errorItems = map[string]func(*query.Error) *string{
 	"schema_name":         func(e *query.Error) *string { return &e.SchemaName },
 }
 
+// isContextItem reports whether item asks for the call stack, of which only the running function is known.
+func isContextItem(item string) bool { return item == "pg_context" || item == "pg_exception_context" }
+
 var itemsByOption = map[string]string{
 	"errcode": "returned_sqlstate", "message": "message_text", "detail": "pg_exception_detail", "hint": "pg_exception_hint", "column": "column_name",
 	"constraint": "constraint_name", "datatype": "pg_datatype_name", "table": "table_name", "schema": "schema_name",
@@ -94,7 +97,9 @@ func runDiagnostics(f *frame, s *diagnostics) error {
 		return err
 	}
 	text := strconv.FormatInt(f.rowCount, 10)
-	if getItem := errorItems[s.item]; getItem != nil {
+	if isContextItem(s.item) {
+		text = "PL/pgSQL function " + f.routine.Name
+	} else if getItem := errorItems[s.item]; getItem != nil {
 		if f.handledError == nil {
 			return newInactiveHandlerError()
 		}

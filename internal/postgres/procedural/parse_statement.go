@@ -39,7 +39,7 @@ func (p *parser) parseStatement() []statement {
 		return []statement{&command{text: newFragment("SELECT " + p.readTextUntil(";")), discardsRows: true}}
 	case p.matchesAt(0, "open", "fetch", "close"):
 		return []statement{parseCursorCommand(p)}
-	case p.matchesAt(0, "move", "commit", "rollback", "set", "reset"):
+	case p.matchesAt(0, "move", "commit", "rollback"):
 		refuseSyntax(strings.ToUpper(p.peekToken().Text))
 	}
 	return []statement{parseCommand(p, ";")}
@@ -237,7 +237,7 @@ func parseDiagnostics(p *parser) (statements []statement) {
 	for hasMore := true; hasMore; hasMore = p.acceptToken(",") {
 		d := &diagnostics{target: p.readTarget()}
 		p.expectToken("=", ":=")
-		if d.item = p.readName(); d.item != "row_count" && errorItems[d.item] == nil {
+		if d.item = p.readName(); d.item != "row_count" && !isContextItem(d.item) && errorItems[d.item] == nil {
 			refuseSyntax("the diagnostics item " + d.item)
 		}
 		statements = append(statements, d)

@@ -24,3 +24,7 @@ CREATE EXTENSION file_fdw;
 CREATE EXTENSION IF NOT EXISTS citext;
 CREATE TABLE mailing (recipients citext[]);
 SELECT attcollation = typcollation FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attname = 'recipients';
+CREATE EXTENSION pg_stat_statements;
+ALTER EXTENSION pg_stat_statements UPDATE;
+COMMENT ON EXTENSION plpgsql IS 'PL/pgSQL procedural language';
+SELECT extversion, obj_description(oid, 'pg_extension') FROM pg_extension WHERE extname = 'pg_stat_statements';

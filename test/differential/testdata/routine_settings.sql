@@ -40,3 +40,7 @@ CREATE FUNCTION wrong() RETURNS int LANGUAGE plpgsql RETURN 1;
 SET search_path = tenant;
 SELECT public.add_tax(10), public.add_item(9);
 RESET search_path;
+DO $$ BEGIN SET LOCAL lock_timeout = '1s'; SET LOCAL search_path TO tenant, public; INSERT INTO item VALUES (20); EXECUTE $q$SET TIME ZONE 'Asia/Tokyo'$q$; END $$;
+SELECT max(id), current_setting('lock_timeout'), current_setting('timezone') FROM tenant.item;
+DO $$ DECLARE context text; BEGIN RESET timezone; PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT; ASSERT context ~ 'function inline_code_block'; END $$;
+SHOW timezone;
