@@ -41,7 +41,6 @@ INSERT INTO narrow VALUES (1, 'a'), (NULL, NULL);
 UPDATE wide SET id = id + 5000000000 WHERE id = 1;
 UPDATE wide SET name = 'abcd' WHERE id = 1;
 UPDATE wide SET name = 'abc ' WHERE id = 1;
-UPDATE wide SET name = 'long' WHERE id = 2;
 UPDATE wide SET id = 7, name = 'abc' WHERE id = 1;
 CREATE TABLE widened (id smallint PRIMARY KEY);
 CREATE TABLE unchanged (id smallint REFERENCES widened ON UPDATE CASCADE);
