@@ -88,5 +88,8 @@ func (m *Machine) hashVersion(ctx context.Context, version *pagestore.Version) (
 		return m.Database.ComputeDigest(ctx, version)
 	}
 	digest, err := version.ComputeDigest(ctx, min(max(scheduler.GetProcessorCount()/2, 1), maxDigestWorkerCount))
-	return fmt.Sprintf("%x", digest.Bytes()), err
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%x", digest.Bytes()), nil
 }

@@ -125,7 +125,8 @@ func TestPacerFindsASaturatedDiskThroughNoise(t *testing.T) {
 func TestPacerSlowsForAMildEffectUnlessTheTransferIsUrgent(t *testing.T) {
 	const capacity = 200e6
 	computeLatency := func(bytesPerSecond float64) time.Duration {
-		return time.Duration(float64(usualLatency) * (1 + 0.6*math.Pow(bytesPerSecond/capacity, 2)))
+		share := bytesPerSecond / capacity
+		return time.Duration(float64(usualLatency) * (1 + 0.6*share*share))
 	}
 	if meanRate, _ := simulateFetchWithUrgency(t, false, capacity, getUsualLatency, computeLatency); meanRate < capacity/1.5 || meanRate > 0.8*capacity {
 		t.Errorf("mean rate = %.0f, expected 67 to 80%% of %.0f", meanRate, capacity)
