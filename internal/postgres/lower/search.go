@@ -115,6 +115,7 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 		if slices.ContainsFunc(joins, func(c optimize.Comparison) bool {
 			return optimize.IsIndexKey(source, c.Key, fixed) && (!needsCorrelatedIndex || isCorrelated(r, from, c))
 		}) {
+			preferRangeJoin(r, source, terms, joins)
 			return nil
 		}
 		joins = slices.DeleteFunc(joins, func(c optimize.Comparison) bool { return !c.IsEquality })
@@ -139,6 +140,21 @@ func planSearch(r *renderer, from *fromClause, source *ir.Source, isVirtual bool
 		return nil
 	}
 	return newSearch(sources, terms)
+}
+
+// preferRangeJoin keeps SQLite from building a temporary index on the constants of terms, whose matches it would read
+// for each row of the other side, if an index serves joins and none of them is an equality.
+func preferRangeJoin(r *renderer, source *ir.Source, terms []ir.Expr, joins []optimize.Comparison) {
+	if !source.IsTable() || slices.ContainsFunc(joins, func(c optimize.Comparison) bool { return c.IsEquality }) {
+		return
+	}
+	for _, term := range terms {
+		comparisons := optimize.ListComparisons([]*ir.Source{source}, []ir.Expr{term})
+		if len(comparisons) == 1 && comparisons[0].IsEquality && ir.AsColumn(comparisons[0].Key) != nil && !isIndexKeyAnywhere(ir.AsColumn(comparisons[0].Key)) &&
+			!slices.ContainsFunc(source.Indexes, func(index ir.IndexDefinition) bool { return index.Predicate != nil }) {
+			r.hints.Unindexed = append(slices.Clip(r.hints.Unindexed), term)
+		}
+	}
 }
 
 func newSearch(sources []*ir.Source, terms []ir.Expr) *search {

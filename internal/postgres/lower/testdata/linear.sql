@@ -91,3 +91,4 @@ SELECT count(*) FROM jobs a WHERE NOT EXISTS (SELECT FROM jobs b WHERE a.state =
 SELECT id FROM jobs a WHERE EXISTS (SELECT FROM jobs b WHERE a.state = b.state AND a.id - 1990 = b.id + b.priority) ORDER BY id LIMIT 3;
 SELECT count(*) FROM jobs a, LATERAL (SELECT id FROM jobs b WHERE a.state = b.state AND a.id = b.id + b.priority) s;
 UPDATE jobs a SET priority = (SELECT count(*) FROM jobs b WHERE a.state = b.state AND a.id = b.id + b.priority);
+SELECT count(*) FROM b WHERE EXISTS (SELECT FROM flagged a WHERE a.id BETWEEN b.id AND b.id + 1 AND a.flag = 1);
