@@ -173,9 +173,7 @@ type renderer struct {
 	// substitutes holds the SQL of the expressions that an inner SELECT has computed, and undoLog their former entries.
 	substitutes map[ir.Expr]string
 	undoLog     []substitution
-	// notNullColumns holds substitutes that are never null.
-	notNullColumns []string
-	tableNames     map[*ir.CommonTable]string
+	tableNames  map[*ir.CommonTable]string
 	// workingTables holds the packed rows of the previous iteration, while renderIterations renders a recursive term.
 	workingTables map[*ir.CommonTable]string
 	// definitions holds the shared tables that the step reads, each after those that it reads itself.

@@ -220,22 +220,21 @@ func (b *selectBuilder) applyDistinctOn() (orderBy []ir.SortKey) {
 	}
 	isInput := func(expression ir.Expr) bool { return b.isInput(expression) || isSortKey(sortKeys, expression) }
 	inner := collectOperands(r, slices.Concat(keys, b.pending), isInput)
-	var notNullKeys []ir.Expr
-	for _, key := range keys {
-		if !mayBeNull(r, key) && b.query.Select.GroupingSets == nil {
-			notNullKeys = append(notNullKeys, key)
-		}
-	}
+	q := b.query
+	isStreamed := len(keys) == 1 && isStoredColumn(r, keys[0], keys[0].GetType().Type.Collation) && !q.Select.IsGrouped && !q.Select.HasSetFunctions &&
+		q.Limit != nil && !q.WithTies && ir.GetUsage(q.Limit, q.Offset).FreeSources == nil
 	b.orderAndLimit = " ORDER BY " + inner.renderSortKeys(sortKeys) + barrier
-	b.nestProjection(inner, "")
-	for _, key := range notNullKeys { // Without NULLS LAST, SQLite finds that the groups arrive in the order of the result.
-		r.notNullColumns = append(r.notNullColumns, r.substitutes[key])
+	if b.nestProjection(inner, ""); isStreamed {
+		// SQLite does not sort rows to group them by the first sort key of their subquery. So the groups have the order of
+		// the result, and the limit ends the subquery. With COLLATE or NULLS LAST here, it would read all rows first.
+		b.distinctKeys = renderExpr(r, keys[0])
+		return nil
 	}
 	groupKeys := make([]string, len(orderBy))
 	for index, key := range orderBy {
 		groupKeys[index] = renderKey(r, key.Expr)
 	}
-	if b.distinctKeys = joinList(groupKeys); b.query.Select.HasSetFunctions {
+	if b.distinctKeys = joinList(groupKeys); q.Select.HasSetFunctions {
 		b.nestClauses(isInput)
 	}
 	return orderBy

@@ -91,9 +91,6 @@ func renderMembershipTest(r *renderer, node *ir.Subquery, pairs []*ir.Call, keyw
 
 // mayBeNull is false only for a NOT NULL column that no outer join or grouping set makes null.
 func mayBeNull(r *renderer, expression ir.Expr) bool {
-	if slices.Contains(r.notNullColumns, r.substitutes[expression]) {
-		return false
-	}
 	reference := ir.AsColumn(expression)
 	if reference == nil || r.substitutes[expression] != "" || r.substitutes[reference] != "" || !reference.Source.IsTable() {
 		return true

@@ -132,3 +132,13 @@ VALUES (1), (1, 2);
 VALUES (DEFAULT);
 CREATE VIEW collated AS SELECT name COLLATE "C" AS name FROM (SELECT 'a'::text AS name) s;
 SELECT pg_get_viewdef('collated'), pg_get_viewdef('collated', true);
+
+-- With a limit, the groups of DISTINCT ON are not sorted again.
+CREATE TABLE readings (id integer PRIMARY KEY, sensor char(3), level numeric, taken date);
+INSERT INTO readings SELECT g, (ARRAY['b', 'a ', NULL, 'a', 'B'])[g % 5 + 1], nullif(g % 4, 2) * (ARRAY[1, 1.0])[g % 3 / 2 + 1], date '2024-01-01' + g * 7 % 11 FROM generate_series(1, 40) g;
+SELECT DISTINCT ON (sensor) id FROM readings ORDER BY sensor, taken DESC, id LIMIT 9;
+SELECT DISTINCT ON (sensor) id FROM readings ORDER BY sensor DESC, taken, id LIMIT 2 OFFSET 1;
+SELECT DISTINCT ON (level) id, (SELECT max(id) FROM readings o WHERE o.taken = r.taken) FROM readings r ORDER BY level DESC NULLS LAST, id DESC LIMIT 3;
+SELECT array_agg(id) FROM (SELECT DISTINCT ON (level) id FROM readings WHERE id > 3 ORDER BY level DESC, id LIMIT 3) s;
+SELECT DISTINCT ON (level) id, row_number() OVER (ORDER BY id DESC) FROM readings ORDER BY level DESC, id LIMIT 3;
+SELECT r.id, s.id FROM readings r, LATERAL (SELECT DISTINCT ON (sensor) id FROM readings o WHERE o.taken = r.taken ORDER BY sensor DESC, id LIMIT 1) s;

@@ -95,3 +95,6 @@ SELECT id FROM (SELECT jobs.*, a.k + 1 FROM jobs JOIN a USING (id) WHERE state =
 SELECT count(*) FROM early_events;
 SELECT count(*) FROM events WHERE day BETWEEN 20 AND 30;
 SELECT find_job(NULL);
+SELECT DISTINCT ON (a_id) * FROM b ORDER BY a_id, k DESC LIMIT 3;
+SELECT DISTINCT ON (queued) * FROM jobs WHERE state = 'done' ORDER BY queued DESC, priority LIMIT 3;
+SELECT DISTINCT ON (code) * FROM keyed ORDER BY code, rank LIMIT 3;
