@@ -23,6 +23,7 @@ func simulateFetch(t *testing.T, maxRate int64, beforeFetch, duringFetch func(by
 
 func simulateFetchWithUrgency(t *testing.T, isUrgent bool, maxRate int64, beforeFetch, duringFetch func(float64) time.Duration) (meanRate, slowShare float64) {
 	const sampleInterval, sampleCount = 250 * time.Millisecond, 240
+	readBytes := int(maxRate / 500)
 	synctest.Test(t, func(t *testing.T) {
 		var source, receiver Pacer
 		for range 100 {
@@ -33,8 +34,8 @@ func simulateFetchWithUrgency(t *testing.T, isUrgent bool, maxRate int64, before
 		receiver.SetUrgency(isUrgent)
 		for range sampleCount {
 			byteCount := 0
-			for endTime := time.Now().Add(sampleInterval); time.Now().Before(endTime); byteCount += maxBurstBytes {
-				require.NoError(t, limiter.waitForBytes(t.Context(), maxBurstBytes))
+			for endTime := time.Now().Add(sampleInterval); time.Now().Before(endTime); byteCount += readBytes {
+				require.NoError(t, limiter.waitForBytes(t.Context(), readBytes))
 			}
 			rate := float64(byteCount) / sampleInterval.Seconds()
 			latency := duringFetch(rate)
