@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/node/changefeed"
 	"quorate/internal/query"
 	"quorate/internal/query/change"
 	"quorate/internal/security/audit"
@@ -98,7 +99,7 @@ func (c Changes) ConfirmSlot(ctx context.Context, name string, position change.P
 func (c Changes) OpenChanges(ctx context.Context, request service.ChangeRequest) (service.ChangeStream, error) {
 	if _, err := c.FindSlot(ctx, request.SlotName); err != nil {
 		if request.After != (change.Position{}) && query.ConvertError(err).Code == sqlstate.UndefinedObject {
-			err = change.NewPositionError("position %s belongs to slot %.100q, which does not exist any more", request.After, request.SlotName)
+			err = changefeed.NewPositionError("position %s belongs to slot %.100q, which does not exist any more", request.After, request.SlotName)
 		}
 		return nil, err
 	}

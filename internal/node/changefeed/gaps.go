@@ -147,7 +147,7 @@ func (s *Service) fillGap(ctx context.Context, afterIndex uint64) error {
 	source, segment := peers.findSource(afterIndex)
 	if members := append(peers, s.getCoverage()); source == nil {
 		if source, _ := members.findSource(afterIndex); source == nil && members.isLost(afterIndex) {
-			return change.NewPositionError("no member has the changes after log index %d any more: they have exceeded the retention of the feed, or were on lost disks", afterIndex)
+			return NewPositionError("no member has the changes after log index %d any more: they have exceeded the retention of the feed, or were on lost disks", afterIndex)
 		}
 		return nil
 	}

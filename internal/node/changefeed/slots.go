@@ -81,7 +81,7 @@ func (c *slotChange) applyTo(records database.Records) (database.Records, change
 	case c.IsCreation && stored.ID != c.ID: // It replaces an interrupted creation.
 		stored = c.Slot
 	case stored.ID != c.ID:
-		return nil, stored, change.NewPositionError("slot %s has been dropped", c.Name)
+		return nil, stored, NewPositionError("slot %s has been dropped", c.Name)
 	}
 	stored.ConfirmedIndex, stored.ScannedIndex = max(stored.ConfirmedIndex, c.ConfirmedIndex), max(stored.ScannedIndex, c.ScannedIndex)
 	if c.SetsTimeline {
@@ -187,13 +187,18 @@ func (s *Service) ConfirmSlot(ctx context.Context, name string, position change.
 	return err
 }
 
+// NewPositionError tells a consumer that it cannot continue from its position.
+func NewPositionError(format string, arguments ...any) error {
+	return query.NewSQLError(sqlstate.ObjectNotInPrerequisiteState, format, arguments...).WithReason(query.ReasonPositionLost).WithHint("Start again from a snapshot.")
+}
+
 // checkPosition follows WaitForLeaderState.
 func (s *Service) checkPosition(slot *change.Slot, position change.Position) error {
 	switch {
 	case position.SlotID != slot.ID:
-		return change.NewPositionError("position %s belongs to another slot than %s, or to an earlier slot of that name", position, slot.Name)
+		return NewPositionError("position %s belongs to another slot than %s, or to an earlier slot of that name", position, slot.Name)
 	case position.Index > s.config.Machine.Database.MaxPublishedIndex() || !s.getView().IncludesIndex(position.Timeline, position.Index):
-		return change.NewPositionError("position %s belongs to a history that this cluster has lost in a recovery or a restore of old disks", position)
+		return NewPositionError("position %s belongs to a history that this cluster has lost in a recovery or a restore of old disks", position)
 	}
 	return nil
 }

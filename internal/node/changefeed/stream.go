@@ -67,7 +67,7 @@ func (s *Service) OpenChanges(ctx context.Context, request service.ChangeRequest
 	if err := s.checkPosition(&slot, start); err != nil {
 		return nil, err
 	} else if start.Index < slot.ConfirmedIndex {
-		return nil, change.NewPositionError("position %s precedes the confirmed position of slot %s, %s", start, slot.Name, s.GetPosition(&slot, slot.ConfirmedIndex))
+		return nil, NewPositionError("position %s precedes the confirmed position of slot %s, %s", start, slot.Name, s.GetPosition(&slot, slot.ConfirmedIndex))
 	}
 	// The consumer's later indexes belong to the current timeline. Its next connection must find that out.
 	if timeline := s.getView().GetTimeline().ID; slot.Plugin != "" && slot.Timeline != timeline {
@@ -240,7 +240,7 @@ func (t *stream) confirmRegularly(ctx context.Context) error {
 		if slot, _ := findSlot(s.getRecords(), t.slot.Name); !s.config.Replicator.State().IsCaughtUp || s.config.Machine.IsRewound() {
 			return query.NewError(query.ClassUnavailable, "the node is behind, or has lost contact with the cluster")
 		} else if slot.ID != t.slot.ID {
-			return change.NewPositionError("slot %s has been dropped", t.slot.Name)
+			return NewPositionError("slot %s has been dropped", t.slot.Name)
 		}
 		isIdleDue := time.Since(idleTime) >= idleConfirmationInterval
 		if t.confirmProgress(ctx, isIdleDue); isIdleDue {

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"quorate/internal/query"
-	"quorate/internal/sql/sqlstate"
 )
 
 // PluginPostgres is the Slot.Plugin of a slot for PostgreSQL's logical replication.
@@ -77,8 +76,3 @@ func GetEndLSN(index uint64) uint64 { return GetCommitLSN(index) + lsnsPerIndex/
 
 // FindIndex returns the last index whose batch ends at or before lsn.
 func FindIndex(lsn uint64) uint64 { return (max(lsn, GetEndLSN(0)) - GetEndLSN(0)) / lsnsPerIndex }
-
-// NewPositionError tells a consumer that it cannot continue from its position.
-func NewPositionError(format string, arguments ...any) error {
-	return query.NewSQLError(sqlstate.ObjectNotInPrerequisiteState, format, arguments...).WithReason(query.ReasonPositionLost).WithHint("Start again from a snapshot.")
-}
