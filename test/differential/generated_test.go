@@ -25,6 +25,14 @@ type tally struct {
 	counts map[string]int
 }
 
+func (t *tally) add(verdict string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.counts[verdict]++
+}
+
+const verdictEqualReport = "equal in the report executor too"
+
 const verdictEqual, verdictEqualError, verdictRefused, verdictOrder, verdictDifferent = "equal", "equal error", "refused", "order of evaluation", "different"
 
 // judge tolerates a data exception on one side, because SQL does not define which subexpressions are evaluated for which rows.
@@ -86,13 +94,14 @@ func runSeed(t *testing.T, pair *differential.Pair, generator *differential.Gene
 		}
 		expected, actual := pair.Run(t, statement)
 		verdict := judge(expected, actual)
-		total.mutex.Lock()
-		total.counts[verdict]++
-		total.mutex.Unlock()
+		total.add(verdict)
 		if report := fmt.Sprintf("statement %d: %s: %s\n%s", index, verdict, statement.SQL, differential.DescribeDifference(expected, actual)); verdict == verdictDifferent {
 			t.Error(report)
 		} else if *showsSkips && verdict != verdictEqual {
 			t.Log(report)
+		}
+		if changedTable == "" && verdict == verdictEqual && requireEqualReport(t, pair, statement, expected) {
+			total.add(verdictEqualReport)
 		}
 		if isInTransaction {
 			pair.RunScript(t, "end", map[bool]string{true: "COMMIT", false: "ROLLBACK"}[verdict == verdictEqual])

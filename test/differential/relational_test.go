@@ -43,6 +43,8 @@ func TestGeneratedRelationalStatements(t *testing.T) {
 					}
 				} else if expected.Code != "" || !expected.Equals(actual) {
 					t.Fatalf("%s\n%s", sql, differential.DescribeDifference(expected, actual))
+				} else if strings.HasPrefix(sql, "SELECT") {
+					requireEqualReport(t, pair, statement, expected)
 				}
 			}
 		})

@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	scriptPattern = flag.String("scripts", "testdata/*.sql", "the pattern of the scripts to compare")
-	serverURL     = flag.String("quorate", "", "the URL of a running node to test instead of a new one")
+	scriptPattern      = flag.String("scripts", "testdata/*.sql", "the pattern of the scripts to compare")
+	reportScriptPrefix = flag.String("report-scripts", "query_", "the prefix of the scripts that also run in the report executor")
+	serverURL          = flag.String("quorate", "", "the URL of a running node to test instead of a new one")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -46,6 +47,13 @@ func TestScripts(t *testing.T) {
 				if !isEqual { // The other protocol would repeat the report.
 					return
 				}
+			}
+			if strings.HasPrefix(filepath.Base(path), *reportScriptPrefix) {
+				t.Run("reports", func(t *testing.T) {
+					pair := differential.NewPair(t, url, differential.Simple)
+					pair.SetExecutor(t, "always")
+					pair.RunScript(t, path, string(script))
+				})
 			}
 		})
 	}

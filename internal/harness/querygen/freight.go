@@ -55,7 +55,7 @@ var (
 		}, []string{"(tenant)", "(country, tenant)", "(is_active)", "(lower(email))", "(credit DESC)"}},
 		{"shipments", 1500, []freightColumn{
 			{"id", "bigint PRIMARY KEY", "g", keyLiterals},
-			{"customer_id", "integer", "CASE WHEN h % 4 = 0 THEN 7 ELSE nullif(h % 311, 5) END", keyLiterals},
+			{"customer_id", "integer", "CASE WHEN h % 5 = 0 THEN 7 ELSE nullif(h % 311, 5) END", keyLiterals},
 			{"status", "text NOT NULL", "CASE WHEN h % 200 = 0 THEN 'lost' WHEN g > 1200 THEN 'open' ELSE 'paid' END", statusLiterals},
 			{"tenant", "smallint NOT NULL", "CASE WHEN h % 3 > 0 THEN 1 ELSE h % 31 END", []string{"1", "2", "30"}},
 			{"day", "date", "date '2024-01-01' + g / 4 + nullif(h % 20, 0)", dayLiterals},
@@ -68,7 +68,7 @@ var (
 			"(day) WHERE status = 'open'", "(customer_id) WHERE deleted IS NULL"}},
 		{"charges", 2500, []freightColumn{
 			{"id", "integer NOT NULL UNIQUE", "g", keyLiterals},
-			{"shipment_id", "bigint NOT NULL", "1 + h % 1600 * (h % 3) / 2", keyLiterals},
+			{"shipment_id", "bigint NOT NULL", "CASE WHEN h % 9 = 0 THEN 7 ELSE 1 + h % 1600 END", keyLiterals},
 			{"status", "varchar(8)", "(ARRAY['open', 'paid', 'paid', NULL])[h % 4 + 1]", statusLiterals},
 			{"tenant", "smallint", "CASE WHEN h % 5 > 0 THEN 1 ELSE h % 31 END", []string{"1", "2", "30"}},
 			{"quantity", "integer", "CASE WHEN h % 700 = 0 THEN 2147483647 ELSE nullif(h % 12, 11) END", []string{"0", "3", "10"}},
