@@ -116,6 +116,46 @@ func (g *FreightGenerator) drawWindowCall(sources []freightSource, totalOrder st
 		g.pick("", " ROWS 3 PRECEDING", " ROWS BETWEEN 1 FOLLOWING AND 4 FOLLOWING", " ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING", " ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING") + ")"
 }
 
+// drawCorrelatedQuery returns a query of inner that reads outer, with the integer column c1 from id, and the further targets.
+func (g *FreightGenerator) drawCorrelatedQuery(inner freightSource, outer []freightSource, id, targets string) string {
+	own := []freightSource{inner}
+	filter := " FROM " + inner.String() + " WHERE " + g.drawJoinCondition(inner, outer) + g.pick("", "", " AND "+g.drawRestriction(own), " AND "+id+" < "+outer[0].alias+".id")
+	key, limit := g.drawKey(own), g.pick(" LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1", " OFFSET 2", " LIMIT 0")
+	switch g.random.IntN(7) {
+	case 0:
+		return "SELECT " + id + " AS c1" + targets + filter
+	case 1:
+		return "SELECT count(*) AS c1" + filter + " GROUP BY " + key + g.pick("", " HAVING count(*) > 1", " ORDER BY max("+id+")"+limit)
+	case 2:
+		return g.pick("SELECT DISTINCT "+id+" % 3 AS c1"+filter, "SELECT DISTINCT ON ("+key+") "+id+" AS c1"+filter+" ORDER BY "+key+", "+id+" DESC")
+	case 3:
+		return "SELECT rank() OVER (ORDER BY " + key + ") AS c1" + targets + filter
+	}
+	return "SELECT " + id + " AS c1" + targets + filter + " ORDER BY " + key + g.drawDirection() + ", " + id + limit
+}
+
+func (g *FreightGenerator) drawSetFunction(sources []freightSource) string {
+	id := sources[0].alias + ".id"
+	return g.pick("generate_series(1, "+id+" % 4)", "generate_series(1, CASE "+id+" WHEN 40 THEN 1000 END)", "unnest(ARRAY["+g.drawNumber(sources, 0)+", NULL, 1.50])",
+		"unnest(string_to_array("+g.drawKey(sources)+"::text, '1'))", "jsonb_array_elements(jsonb_build_array("+id+", "+g.drawKey(sources)+"))")
+}
+
+// drawLateralJoin returns a join with the alias l.
+func (g *FreightGenerator) drawLateralJoin(sources []freightSource) string {
+	inner := g.drawSource()
+	own := []freightSource{inner}
+	join, subquery := g.pick(" JOIN LATERAL ", " LEFT JOIN LATERAL "), g.drawCorrelatedQuery(inner, sources, inner.alias+".id", ", "+g.drawKey(own)+" AS c2")
+	switch g.random.IntN(6) {
+	case 0:
+		return join + g.pick(g.drawSetFunction(sources), "jsonb_each_text(jsonb_build_object('a', "+g.drawKey(sources)+", 'b', 1))") + g.pick("", " WITH ORDINALITY") + " l ON true"
+	case 1:
+		return join + "(SELECT " + g.drawAggregate(own, false) + " AS c1, count(*) + " + sources[0].alias + ".id FROM " + inner.String() + " WHERE " + g.drawJoinCondition(inner, sources) + ") l ON true"
+	case 2:
+		return join + g.pick("(SELECT "+g.drawKey(sources)+", 7)", "(SELECT count(*), max(c1) FROM ("+subquery+") q)") + " l ON true"
+	}
+	return join + "(" + subquery + ") l ON " + g.pick("true", "true", "l.c1 > 1")
+}
+
 // DrawReport returns a query that reads many rows, whose result is defined up to the order of its rows.
 func (g *FreightGenerator) DrawReport() string {
 	g.aliasCount = 0
@@ -130,7 +170,14 @@ func (g *FreightGenerator) DrawReport() string {
 		ids = append(ids, source.alias+".id")
 	}
 	order := strings.Join(ids, ", ")
-	switch g.random.IntN(10) {
+	switch g.random.IntN(14) {
+	case 10, 11, 12:
+		return "SELECT " + order + ", l.* FROM " + from + g.drawLateralJoin(sources) + g.pick("", g.drawWhere(sources))
+	case 13:
+		inner := g.drawSource()
+		subquery := g.drawCorrelatedQuery(inner, sources, inner.alias+".id", "")
+		return "SELECT " + order + ", " + g.pick("ARRAY(SELECT c1 FROM ("+subquery+") q ORDER BY 1)", ids[0]+" IN ("+subquery+")", "(SELECT sum(c1) FROM ("+subquery+") q)",
+			"EXISTS ("+subquery+")", "(SELECT array_agg(c1) FROM (SELECT * FROM ("+subquery+") q ORDER BY 1 DESC LIMIT 3) q)", g.drawSetFunction(sources)) + clauses
 	case 0, 1:
 		return "SELECT " + order + ", " + g.drawWindowCall(sources, order) + ", " + g.drawWindowCall(sources, order) + clauses
 	case 2:
