@@ -182,6 +182,8 @@ func Open(config Config) (*Session, error) {
 			chosen := config.ChooseRowid(table, s.retired.raiseCandidate(table, candidate), logged)
 			if logged != 0 && s.application.layout != nil && s.application.isPostgres {
 				chosen = logged
+			} else if s.postgres.executor != nil && s.postgres.executor.IsPrivateTable(table) {
+				chosen = candidate // The reservations under its name may be those of another transaction's new table.
 			}
 			s.Moves.RecordGeneratedRowid(table, chosen)
 			return chosen
