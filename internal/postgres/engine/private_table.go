@@ -11,8 +11,12 @@ import (
 // sequences there.
 func (e *Executor) IsPrivateTable(name string) bool {
 	firstStorage := e.transaction.firstPrivateStorage
-	storage, err := strconv.ParseUint(strings.TrimPrefix(name, catalog.StoragePrefix), 10, 32)
-	return firstStorage != 0 && (name == catalog.SequenceTableName || err == nil && catalog.OID(storage) >= firstStorage)
+	number, hasPrefix := strings.CutPrefix(name, catalog.StoragePrefix)
+	if firstStorage == 0 || !hasPrefix {
+		return false
+	}
+	storage, err := strconv.ParseUint(number, 10, 32)
+	return name == catalog.SequenceTableName || err == nil && catalog.OID(storage) >= firstStorage
 }
 
 // HasCatalog reports whether the next statement needs no query to load the definitions.

@@ -119,6 +119,20 @@ func TestSchemaChangesInTwoDatabasesDoNotConflict(t *testing.T) {
 	requireEqual(t, d.MustRun(insertOrderSQL)+other.MustRun(insertOrderSQL), "22")
 }
 
+// The tables of the two open transactions have the same name in SQLite until one of them commits.
+func TestConcurrentlyCreatedTablesDoNotShareRowids(t *testing.T) {
+	const createSQL = "CREATE TABLE copied AS SELECT count(*) FROM orders"
+	node := newTestNode(t)
+	d, other := node.CreateDatabase("shop", createOrderSQL), node.CreateDatabase("other", createOrderSQL)
+	first, second := node.beginReadCommitted(), node.beginReadCommitted()
+	first.runPostgres(other, createSQL)
+	second.runPostgres(d, createSQL)
+	first.mustCommit()
+	second.mustCommit()
+	d.MustRun("INSERT INTO copied VALUES (1)")
+	requireEqual(t, d.MustRun("SELECT * FROM copied ORDER BY 1"), "0\n1")
+}
+
 func TestSequenceLeavesNoGapAtRestartOrRepetition(t *testing.T) {
 	node := newJobNode(t)
 	d := node.CreateDatabase("shop", createOrderSQL)
