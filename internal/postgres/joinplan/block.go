@@ -42,7 +42,9 @@ func ListChoices(statement *ir.Statement, dialect Dialect) (choices []*Choice) {
 		if choice := newChoice(b, len(statement.ParameterTypes), dialect); choice != nil {
 			choices = append(choices, choice)
 			for _, semi := range choice.semiJoins {
-				isExcluded[semi.term.(*ir.Subquery).Source.Query] = true
+				for _, q := range semi.queries {
+					isExcluded[q] = true
+				}
 			}
 		}
 		if b.query != nil { // Several expressions can share a subquery.
@@ -89,8 +91,8 @@ func (b block) newGraph() *graph {
 	switch {
 	case b.query != nil && b.query.Select != nil:
 		from, where = b.query.Select.From, b.query.Select.Where
-	case b.write != nil && b.write.From == nil && (b.write.Verb == ir.Update || b.write.Verb == ir.Delete):
-		from, where = []ir.FromItem{b.write.Target}, b.write.Where
+	case b.write != nil && (b.write.Verb == ir.Update || b.write.Verb == ir.Delete):
+		from, where = append([]ir.FromItem{b.write.Target}, b.write.From...), b.write.Where
 	}
 	g := newGraph(from, where)
 	if g == nil || len(g.sources) == 1 && g.sources[0].Indexes == nil || !containsAll(ir.ListSources(from...), ir.GetUsage(g.terms...).FreeSources) {

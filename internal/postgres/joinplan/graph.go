@@ -109,6 +109,8 @@ func listFilters(terms []ir.Expr, sources []*ir.Source) []ir.Expr {
 // semiJoin is a term of WHERE with EXISTS or IN over plain tables.
 type semiJoin struct {
 	term ir.Expr
+	// queries holds the subqueries in term.
+	queries []*ir.Query
 	// inner is the subquery of the form with EXISTS, so its terms include the comparisons with the outer tables.
 	inner  *graph
 	tables []*table
@@ -126,14 +128,35 @@ func newSemiJoin(term ir.Expr, outer []*ir.Source, dialect Dialect) *semiJoin {
 	}
 	selection := exists.Source.Query.Select
 	inner := newGraph(selection.From, selection.Where)
+	var queries []*ir.Query
+	if inner != nil {
+		queries = inner.mergeSemiJoins()
+	}
 	if inner == nil || inner.laterJoins != nil || len(listFilters(inner.terms, slices.Concat(outer, inner.sources))) < len(inner.terms) {
 		return nil
 	}
-	semi := &semiJoin{term: term, inner: inner, membership: membership, tables: newTables(inner.sources, inner.terms, dialect)}
+	semi := &semiJoin{term: term, queries: append(queries, term.(*ir.Subquery).Source.Query), inner: inner, membership: membership, tables: newTables(inner.sources, inner.terms, dialect)}
 	if steps := orderSteps(semi.tables, outer, nil); len(steps) == len(semi.tables) {
 		semi.steps = steps
 	}
 	return semi
+}
+
+// mergeSemiJoins turns the semi-joins of g into joins, which changes only the number of its rows. It returns their queries.
+func (g *graph) mergeSemiJoins() (queries []*ir.Query) {
+	for index := 0; index < len(g.terms); index++ {
+		exists, _ := optimize.ListSemiJoinForms(g.terms[index], g.sources)
+		if exists == nil {
+			continue
+		}
+		nested := newGraph(exists.Source.Query.Select.From, exists.Source.Query.Select.Where)
+		if nested == nil || nested.laterJoins != nil || len(g.sources)+len(nested.sources) > maxTableCount || len(g.terms)+len(nested.terms) > maxTermCount {
+			break
+		}
+		queries, g.sources = append(queries, g.terms[index].(*ir.Subquery).Source.Query), append(g.sources, nested.sources...)
+		g.terms, index = append(slices.Delete(g.terms, index, index+1), nested.terms...), index-1
+	}
+	return queries
 }
 
 // buildExists requires s.steps.

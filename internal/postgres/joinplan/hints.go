@@ -76,7 +76,9 @@ func (c *Candidate) Apply() {
 		where = ir.NewLogical(ir.And, tieFiltersToJoins(terms, steps[1:])...)
 	}
 	if b.query == nil {
-		b.write.Where = where
+		if b.write.Where = where; b.write.From != nil { // The target has no position in FROM, so only the indexes are hinted.
+			c.Hints.Ordered = slices.DeleteFunc(slices.Clone(c.Hints.Ordered), func(source *ir.Source) bool { return slices.Contains(c.choice.graph.sources, source) })
+		}
 		return
 	}
 	b.query.Select.From, b.query.Select.Where = c.choice.graph.buildFrom(listStepSources(slices.Concat(c.choice.singles, steps))), where

@@ -25,6 +25,7 @@ func lowerVariant(statement *ir.Statement, guardValues []query.Value, decided de
 		optimize.FlattenSubqueries(statement)
 		optimize.Rewrite(statement, plan.newOracle(guardValues))
 		optimize.CorrelateGroupedJoins(statement)
+		optimize.SimplifyKeys(statement)
 		p := &planner{plan: plan, statement: statement, isLiteralBound: make([]bool, len(statement.Literals))}
 		if planChoices(p, decided); statement.Write != nil {
 			write := statement.Write

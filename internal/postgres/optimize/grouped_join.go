@@ -49,9 +49,7 @@ func correlateGroups(source, outer *ir.Source, terms []ir.Expr) bool {
 		for _, c := range ListComparisons([]*ir.Source{source}, []ir.Expr{term}) {
 			column, value := asKey(c.Key), asKey(c.Value)
 			if !c.IsEquality || column == nil || value == nil || value.Source != outer || !isIndexed(q.Select.Targets[column.Index], ir.ListSources(q.Select.From...)) ||
-				!slices.ContainsFunc(outer.Indexes, func(index ir.IndexDefinition) bool {
-					return index.Relation.Index.IsUnique && len(index.Keys) == 1 && ContainsKey(index.Keys, value)
-				}) {
+				!isUniqueColumn(value) {
 				continue
 			}
 			restrictQuery(q, column.Index, func(key ir.Expr) ir.Expr {

@@ -48,10 +48,11 @@ func (p *planner) decorrelateItem(item ir.FromItem, condition *ir.Expr) {
 			*condition = ir.NewLogical(ir.And, append(ir.SplitConjunction(*condition), terms...)...)
 		}
 	case *ir.Join:
-		if item.Kind == ir.JoinInner {
+		switch item.Kind {
+		case ir.JoinInner:
 			p.decorrelateItem(item.Left, condition)
 			p.decorrelateItem(item.Right, condition)
-		} else if item.Kind == ir.JoinLeft {
+		case ir.JoinLeft:
 			p.decorrelateItem(item.Left, condition)
 			p.decorrelateItem(item.Right, &item.Condition)
 		}

@@ -28,5 +28,6 @@ CREATE TABLE late_events PARTITION OF events DEFAULT;
 INSERT INTO events SELECT g, g FROM generate_series(1, 2000) g;
 CREATE FUNCTION find_job(integer) RETURNS integer LANGUAGE plpgsql AS
   'BEGIN RETURN (SELECT id FROM jobs WHERE state = ''done'' AND ($1 IS NULL OR queued < $1) ORDER BY id DESC LIMIT 1); END';
-CREATE TABLE flagged (id integer PRIMARY KEY, flag integer);
-INSERT INTO flagged SELECT g, g % 2 FROM generate_series(1, 2000) g;
+CREATE TABLE flagged (id integer PRIMARY KEY, flag integer, seen integer);
+CREATE INDEX ON flagged (seen);
+INSERT INTO flagged SELECT g, g % 2, CASE WHEN g < 9 THEN g END FROM generate_series(1, 2000) g;
