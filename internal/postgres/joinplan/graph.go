@@ -89,9 +89,19 @@ func (g *graph) buildFrom(sources []*ir.Source) []ir.FromItem {
 
 // isEvaluable reports whether a probe can evaluate expression for a row with bounded work and without effects.
 func isEvaluable(expression ir.Expr) bool {
+	var bound []*ir.Placeholder
 	return !ir.GetUsage(expression).IsVolatile && !ir.Contains(expression, func(operand ir.Expr) bool {
-		call, isCall := operand.(*ir.Call)
-		return ir.IsSubquery(operand) || isCall && call.Function.IsRoutine() && call.Body == nil
+		switch node := operand.(type) {
+		case *ir.Call:
+			return node.Function.IsRoutine() && node.Body == nil
+		case *ir.Case:
+			bound = append(bound, node.Placeholder)
+		case *ir.Quantified:
+			bound = append(bound, node.Placeholder)
+		case *ir.Placeholder: // Only the statement has the value of another, such as merge_action().
+			return !slices.Contains(bound, node)
+		}
+		return ir.IsSubquery(operand)
 	})
 }
 

@@ -72,3 +72,11 @@ DO $$ DECLARE n integer := 5; BEGIN
   ASSERT found;
 END $$;
 SELECT sku, quantity FROM stock;
+
+-- A subquery with several plans reads merge_action().
+CREATE TABLE labels (id integer PRIMARY KEY, action text, rank integer);
+CREATE INDEX ON labels (action);
+CREATE INDEX ON labels (rank);
+INSERT INTO labels VALUES (1, 'INSERT', 1), (2, 'UPDATE', 1);
+CREATE TABLE merged (id integer);
+MERGE INTO merged USING (SELECT) s ON true WHEN NOT MATCHED THEN INSERT VALUES (1) RETURNING (SELECT id FROM labels WHERE action = merge_action() AND rank < 2);
