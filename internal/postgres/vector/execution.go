@@ -193,41 +193,6 @@ func (x *Execution) checkCanceled() error {
 	return nil
 }
 
-// runTasks calls run for each index below taskCount, in parallel.
-func (x *Execution) runTasks(taskCount int, run func(w *worker, index int)) {
-	firstTask := x.nextTask
-	x.nextTask += taskCount
-	var startedCount atomic.Int64
-	runWorker := func(w *worker) {
-		w.pacer.acquirePermit()
-		defer w.pacer.releasePermit()
-		err := catchFailure(func() {
-			if w.arena == nil {
-				w.arena = acquireArena(&x.memory)
-			}
-			mark := w.getMark()
-			for index := int(startedCount.Add(1) - 1); index < taskCount; index = int(startedCount.Add(1) - 1) {
-				w.task, w.positionCount = firstTask+index, 0
-				w.checkProgress()
-				run(w, index)
-				w.release(mark)
-			}
-		})
-		if err != nil {
-			x.firstError.CompareAndSwap(nil, &err)
-			startedCount.Store(int64(taskCount))
-		}
-	}
-	var group sync.WaitGroup
-	for _, w := range x.workers[1:max(min(taskCount, x.CountWorkers()), 1)] {
-		group.Go(func() { runWorker(w) })
-	}
-	runWorker(x.workers[0])
-	if group.Wait(); x.firstError.Load() != nil {
-		panic(failure{*x.firstError.Load()})
-	}
-}
-
 // checkProgress must follow each batch of a source, and about as much of any other work.
 func (w *worker) checkProgress() {
 	if w.pacer.yield() {
