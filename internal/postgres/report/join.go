@@ -117,9 +117,12 @@ func (p *planner) join(kind joinKind, left, right relation, terms []ir.Expr, mar
 		}
 	}
 	pairs := relation{operator: &vector.Join{Build: left.operator, Probe: right.operator, PassesPairs: true}}
+	if kind.passesPairs {
+		p.cost.operatorCost += pairCount * pairCost
+	}
 	// An index may spare SQLite the pairs that fail the other terms, and all but the first of a subquery.
 	if slices.ContainsFunc(others, readsIndexKey) || !kind.passesPairs && pairCount > maxRowsPerKey*left.rowCount && slices.ContainsFunc(terms, readsIndexKey) {
-		p.cost.searchableRowCount += pairCount / pairsPerScannedRow
+		p.cost.searchableRowCount += pairCount * pairCost
 	}
 	var conditions []vector.Expression
 	for _, term := range others {

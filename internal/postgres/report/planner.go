@@ -65,6 +65,8 @@ type relation struct {
 	sources []*ir.Source
 	// The counts are estimates. aggregatedCount is that of the input of an aggregate that produces the rows, or 0.
 	rowCount, aggregatedCount float64
+	// unlimitedCount is the estimate without the last LIMIT, or 0.
+	unlimitedCount float64
 	// hasMovedRows says that a join or a window has changed the order of the source's rows.
 	hasMovedRows bool
 }

@@ -95,6 +95,16 @@ func (p *planner) planSelect(q *ir.Query, isOrderVisible bool) (relation, []*vec
 	return p.sortAndLimit(r, order, q), columns
 }
 
+// hasIndexOrder reports whether q reads one table, and an index starts with the first key of its order.
+func hasIndexOrder(q *ir.Query) bool {
+	if q.OrderBy == nil {
+		return false
+	}
+	column := ir.AsColumn(q.OrderBy[0].Expr)
+	return column != nil && slices.Equal(q.Select.From, []ir.FromItem{column.Source}) &&
+		slices.ContainsFunc(column.Source.Indexes, func(index ir.IndexDefinition) bool { return ir.Equal(column, index.Keys[0]) })
+}
+
 // mayEndEarly reports whether SQLite might produce the first rows of q without reading all, in the order of an index.
 func mayEndEarly(q *ir.Query) bool {
 	var first ir.Expr
@@ -162,10 +172,16 @@ func (p *planner) sortAndLimit(r relation, order []vector.SortKey, q *ir.Query) 
 		if count < unlimitedCount {
 			sorter.NeededCount = max(offset+count, 1)
 		}
-		r, p.cost.hasBlockingOperator = r.addOperator(sorter, "SORT", r.rowCount), true
-		r.hasMovedRows = false
+		if offset+count > maxHeapCount {
+			p.cost.operatorCost += r.rowCount * float64(sortedRowCost+sortedColumnCost*len(q.Columns))
+		} else {
+			p.cost.operatorCost += r.rowCount * pairCost
+		}
+		r = r.addOperator(sorter, "SORT", r.rowCount)
+		r.hasMovedRows, p.cost.hasBlockingOperator = false, p.cost.hasBlockingOperator || !hasIndexOrder(q)
 	}
 	if count < unlimitedCount || offset > 0 {
+		r.unlimitedCount = r.rowCount
 		r = r.addOperator(&vector.Limit{Input: r.operator, Offset: offset, Count: count}, "LIMIT", min(r.rowCount, float64(count)))
 		r.aggregatedCount = 0
 	}

@@ -62,6 +62,8 @@ func TestCostRuleLeavesShortAndStreamingQueriesToSQLite(t *testing.T) {
 		"SELECT * FROM numbers WHERE id = 5":                                false,
 		"SELECT sum(remainder) FROM numbers WHERE id BETWEEN 100 AND 900":   false,
 		"SELECT * FROM numbers ORDER BY id DESC LIMIT 10":                   false,
+		"SELECT * FROM numbers ORDER BY id DESC LIMIT 10 OFFSET 29000":      false,
+		"SELECT * FROM numbers ORDER BY id":                                 false,
 		"SELECT * FROM numbers":                                             false,
 		"SELECT count(*) FROM numbers WHERE random() < 2":                   false,
 		"SELECT count(*) FROM numbers GROUP BY ARRAY[remainder] ORDER BY 1": false,
@@ -138,5 +140,23 @@ func TestCancellationEndsAReportAndReleasesItsMemory(t *testing.T) {
 	}
 	if actual := d.Leader.Database.SessionMemory.UsedBytes(); actual > usedBytes {
 		t.Errorf("the budget has %d used bytes, expected at most %d", actual, usedBytes)
+	}
+}
+
+// Without an early end, these would join hundreds of millions of pairs.
+func TestLimitEndsItsInput(t *testing.T) {
+	d := selectExecutor(openDatabase(t, createNumbersSQL, "ALTER TABLE numbers ADD PRIMARY KEY (id)"), "required")
+	for sql, expected := range map[string]string{
+		"SELECT count(*) FROM (SELECT a.id FROM numbers a, numbers b LIMIT 100000) limited":                                  "100000",
+		"SELECT min(id), max(id) FROM (SELECT id FROM numbers WHERE remainder > 0 LIMIT 9900 OFFSET 990) limited":            "1001|10999",
+		"SELECT (SELECT count(*) FROM (SELECT FROM numbers a LEFT JOIN numbers b ON true LIMIT 5) s), count(*) FROM numbers": "5|30000",
+	} {
+		if actual := d.MustRun(sql); actual != expected {
+			t.Errorf("%s returns %s, expected %s", sql, actual, expected)
+		}
+	}
+	const sql = "SELECT a.id, b.id FROM numbers a JOIN numbers b ON a.remainder % 2 = b.remainder % 2 WHERE a.id + 0 > 20000 ORDER BY a.id, b.id LIMIT 1"
+	if actual := selectExecutor(d, "auto").MustRun(sql); actual != "20001|1" {
+		t.Errorf("%s returns %s, expected 20001|1", sql, actual)
 	}
 }

@@ -79,6 +79,8 @@ type Execution struct {
 	nextTask int
 	// firstError stops the other workers.
 	firstError atomic.Pointer[error]
+	// hasReachedLimit lets no further task start.
+	hasReachedLimit atomic.Bool
 
 	filesMutex sync.Mutex
 	files      []File

@@ -126,27 +126,3 @@ func (x *Execution) spoolInOrder(input Operator, columns []*Column) *spool {
 	s.finish()
 	return s
 }
-
-// Limit skips Offset rows, and passes up to Count.
-type Limit struct {
-	Input         Operator
-	Offset, Count int64
-}
-
-func (l *Limit) hasColumn(column *Column) bool { return l.Input.hasColumn(column) }
-
-func (l *Limit) run(x *Execution, r request, consume consumer) {
-	rows, skippedCount, remainingCount := x.spoolInOrder(l.Input, r.columns), l.Offset, l.Count
-	x.runTasks(1, func(w *worker, _ int) {
-		for index := 0; index < len(rows.runs) && remainingCount > 0; index++ {
-			rows.scanBatches(w, rows.runs[index:index+1], 0, func(b *batch) {
-				start := min(skippedCount, int64(b.rowCount))
-				count := min(remainingCount, int64(b.rowCount)-start)
-				if skippedCount, remainingCount = skippedCount-start, remainingCount-count; count > 0 {
-					consume(b.selectRows(identityRows[start : start+count]))
-				}
-			})
-		}
-	})
-	rows.release()
-}

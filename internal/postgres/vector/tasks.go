@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 )
@@ -23,6 +24,8 @@ func (x *Execution) runTasks(taskCount int, run func(w *worker, index int)) {
 	q.runWorker(x.workers[0])
 	if q.helpers.Wait(); x.firstError.Load() != nil {
 		panic(failure{*x.firstError.Load()})
+	} else if x.hasReachedLimit.Load() {
+		panic(failure{errLimitReached})
 	}
 }
 
@@ -34,7 +37,9 @@ func (q *taskQueue) runWorker(w *worker) {
 		if w.arena == nil {
 			w.arena = acquireArena(&x.memory)
 		}
-		for mark := w.getMark(); w.index < x.CountWorkers(); w.release(mark) {
+		mark := w.getMark()
+		defer w.release(mark)
+		for ; w.index < x.CountWorkers() && !x.hasReachedLimit.Load(); w.release(mark) {
 			index := int(q.startedCount.Add(1) - 1)
 			if index >= q.taskCount {
 				return
@@ -47,7 +52,7 @@ func (q *taskQueue) runWorker(w *worker) {
 			q.run(w, index)
 		}
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errLimitReached) {
 		x.firstError.CompareAndSwap(nil, &err)
 		q.startedCount.Store(int64(q.taskCount))
 	}
