@@ -1,0 +1,95 @@
+# Reports run in a vectorized executor on the leaf pages
+
+Status: in progress
+
+## Problem
+
+Month-end reports took 7 times as long as on parallel PostgreSQL. Four factors of 1.4 to 2 multiplied: values as text between
+function calls, SQLite translated to Go, SQLite's sorting algorithms, and one thread. A prototype with fixed plans showed that
+decoding the existing leaf pages into vectors closes the gap, with no second copy of the data. The target was twice parallel
+PostgreSQL in the geometric mean of ten billing reports and TPC-H at scale 1, with none under half.
+
+[docs/reports.md](../../docs/reports.md) says what the executor does. This entry has the reasons.
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Which executor? | Start in SQLite and count its polls. After 32, about 3 ms, interrupt it and plan a report | An estimate before each query: planning costs 0.4 to 0.6 ms, and a point query 0.14 ms with its round trip. A static rule on the indexes cannot tell `status = 'open'` from `customer_id = 7` |
+| A query that streams rows during its trial | The first run of a plan holds back up to 128 KiB. A plan whose last run was short delivers at once | Always holding rows: a copy for every short query |
+| SQLite knows a better path | It gets a head start: 1/32 of the report's estimate, or 1/2 with a `LIMIT`, an unusual index or a range join | Racing both: it starts all processors for each query of 4 ms. Modelling SQLite's planner: a miss means a full scan for a short query |
+| The same errors | The result is complete before its first row is sent, so after any failure SQLite runs the query | Streaming: a pushed-down division could fail after rows have left. The price is no overlap of computing and sending, and slow errors |
+| One implementation of each function | A kernel on words never fails. If any row does not fit, the batch goes to the function of `builtin` | Kernels with their own errors |
+| `numeric` | 59 bits of coefficient and 5 of scale in one word, for each value | One scale for a vector: `CASE ... ELSE 0` mixes scales |
+| Selection | Dense batches that derive from a parent, and load a column when it is first read | Selection vectors: two versions of each kernel |
+| Index joins | None. A hash join passes its actual keys to the scans below. A scan tests them in a bitmap, or searches an index and fetches the sorted rowids | A nested loop that the planner chooses from estimates. With actual counts, Q17 and Q20 need no rule of their own, and a wrong estimate costs little |
+| Statistics | 64 leaves of each table, sampled for each query, on which the real conditions run | `ANALYZE`: it is stale or absent, and changes SQLite's plans in both directions |
+| Spilling | One structure, a spool of partitioned runs, under joins, groups, sorts, windows and the result. Sorts divide by sampled ranges | A merge sort beside it |
+| Sums of floats, `string_agg` | They get their rows in the order of the scan, through the spool, so they equal SQLite's on one table | Partial sums for each worker: faster, but the last digits differ from run to run |
+| Serializable transactions that may write | SQLite | The commit repeats a query on the writer and compares a hash of its rows in order |
+| Large arrays | Pooled mappings outside the Go heap | The heap: see the latencies below |
+
+## Speed
+
+Four processors of a shared 32-core AMD EPYC virtual machine whose load average was 50 to 75, so single figures vary by up to 30%.
+One node with `--memory-mib 6144`. PostgreSQL 18 had the same processors, 3 parallel workers beside the leader, `work_mem=256MB`,
+`shared_buffers=3GB`, no JIT, and frozen, analyzed tables. Times are medians of three runs of psql, which include about 0.04 s for its start.
+The sorted rows of each query had the same digest in both systems. TPC-H used go-tpc's data and queries, primary keys and three further indexes.
+
+The geometric mean of the 32 queries is 3.1 times PostgreSQL, and the lowest ratio 1.0.
+
+**What each change gained.** The first complete version had a geometric mean of 3.0 on the 32 queries.
+
+| Change | Effect, in seconds |
+|---|---|
+| Counting cells without parsing them | `count` 0.17 to 0.10 |
+| The SQLite planner's probes moved inside the trial | Q4 0.23 to 0.14, together with leaner searches in b-trees |
+| Variances from three sums that can be combined | `variance` 2.1 to 0.30 |
+| A top-N compares the first key before it encodes a row | `top_n` 0.70 to 0.24 |
+| Dividing decimals without encoding the operands | `converted` 0.52 to 0.39 |
+| Prefetching the leaves of a task | A cold scan of 100 million rows 8.1 to between 4.4 and 5.6 |
+
+**Where the time goes.** Q6 takes about 100 ns of processor time for each row: 20% copying pages from the cache, 35% finding the fields, 11%
+decoding decimals, 12% comparing them, and 6% waking threads when a worker yields. The copy alone bounds it at a fifth of that. Avoiding the
+copy needs reads under the cache's sequence lock, and was not tried. `key_join` spends a quarter in cache misses of its hash table, which an
+array for dense keys would avoid. `export` is bound by psql, which uses 1.0 s in both systems.
+
+## Ten times the data
+
+100 million charges, 20 million invoices and 17 million payments without secondary indexes, 6.7 GB on disk, with `--memory-mib 2048`: 522 MiB of page cache
+and 1,045 MiB for requests. The files were in the kernel's cache. Single runs, before the arrays left the heap. The peak resident size was 1.7 GB.
+
+| Report | Seconds | Report | Seconds |
+|---|---|---|---|
+| `count` | 2.5 | `unindexed_join` | 3.5 |
+| `filtered_sum` | 3.3 (SQLite 19) | `key_join` | 12.3 |
+| `few_groups` | 8.0 | `running_balance` | 7.5 (SQLite 77) |
+| `aging` | 1.1 (SQLite 16) | `many_groups` | 9.8 |
+| `anti_join` | 3.0 | `export`, 8.2 million rows | 13.2 |
+| A sort of all charges | 17.2 | A window over 20 million rows in one partition | 14.8 |
+
+That is 8 to 22 times the time at the usual size; the scans also pay for decompressing pages. The three that ran in SQLite too had equal
+digests; PostgreSQL was not loaded at this size. Eight of them at once finished in 49 s with the same digests and peak.
+With 700 MiB, all 54 queries of the usual size equalled PostgreSQL, with freed buffers overwritten to expose a use after free.
+
+## The main job beside a report
+
+The one quiet-host run so far predates the arrays outside the heap, and missed the target.
+
+## Wrong guesses and bugs
+
+- A transaction at read committed keeps its first changes in a write set, not in pages. The first test of a report inside one missed its own
+  `UPDATE`. A report now makes the transaction move to pages.
+- The head start first counted only the tables' rows. A review found that `ORDER BY id LIMIT 25 OFFSET 200000` went from 13 ms to 715 ms,
+  and that a self-join with `LIMIT 5` became a sort of 25 billion rows. Joins and sorts now count, and an order that an index has is no reason for a report.
+- `LIMIT` first stored its whole input. It now stops the tasks.
+- The states of large percentiles were charged twice, so a median of 20 million rows failed within its budget.
+
+## Remaining work
+
+1. `INSERT ... SELECT`, `CREATE TABLE AS` and `REFRESH MATERIALIZED VIEW`, and `REPEATABLE READ` without `READ ONLY`. All need the pages
+   that a report reads to be recorded, and an order of rows that a repetition can match.
+2. As-of lookups: a correlation by an inequality under `LIMIT` or an aggregate. Offsets in `RANGE` and `GROUPS` frames.
+3. A window without `PARTITION BY`, and an ungrouped sum of floats, use one worker.
+4. The rows of one join key must fit in memory. Otherwise SQLite takes the query.
+5. Planning costs 0.4 to 0.6 ms, mostly for the sample. That keeps the executor from helping queries of 1 to 3 ms.
