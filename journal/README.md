@@ -116,6 +116,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [read-path](decisions/read-path.md) | Linearizable reads without leases or an event queue | current |
 | [regions](decisions/regions.md) | A replica is a member whose region has no slot | current |
 | [regression-tests](decisions/regression-tests.md) | Seeing each test of the database, the archive and access fail | review of an earlier release |
+| [remaining-losses](decisions/remaining-losses.md) | Why the remaining ways to lose or repeat a write remain | current |
 | [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | in progress |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
 | [restore](decisions/restore.md) | A restore streams through the log | in progress |
