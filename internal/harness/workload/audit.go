@@ -5,9 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
+
+	"quorate/internal/platform/timeutil"
 )
 
-const auditAttemptCount = 5
+const (
+	auditAttemptCount                            = 5
+	lateWritePollInterval, maxLateWritePollCount = time.Second, 30
+)
 
 // Audit is the comparison of the final state of the database with the ledger.
 type Audit struct {
@@ -46,12 +52,32 @@ func (l *Ledger) AuditDatabase(ctx context.Context, database Database) (Audit, e
 			return Audit{}, err
 		}
 		after, err := l.readAddedRows(ctx, database)
-		if err != nil || after[0].count == before[0].count && after[1].count == before[1].count {
+		if err != nil || hasEqualCounts(after, before) {
 			return attempt.Audit, err
 		}
-		before = after
+		if before, err = l.waitForLateWrites(ctx, database, after); err != nil {
+			return Audit{}, err
+		}
 	}
 	return Audit{}, fmt.Errorf("the freight tables changed during each of %d audits", auditAttemptCount)
+}
+
+// waitForLateWrites returns the added rows once they have stopped changing, or after maxLateWritePollCount polls.
+// An overloaded PostgreSQL works off the writes of closed connections for many seconds.
+func (l *Ledger) waitForLateWrites(ctx context.Context, database Database, previous [2]addedRows) ([2]addedRows, error) {
+	for range maxLateWritePollCount {
+		timeutil.Sleep(ctx, lateWritePollInterval) // The query reports a canceled ctx.
+		current, err := l.readAddedRows(ctx, database)
+		if err != nil || hasEqualCounts(current, previous) {
+			return current, err
+		}
+		previous = current
+	}
+	return previous, nil
+}
+
+func hasEqualCounts(a, b [2]addedRows) bool {
+	return a[0].count == b[0].count && a[1].count == b[1].count
 }
 
 func (a *auditor) compareTables(ctx context.Context, database Database, added [2]addedRows) (err error) {
