@@ -47,12 +47,12 @@ func (p *pollingPolicy) observeHostLoad(previous, current hostTimes) {
 	}
 }
 
-// monitorHostLoad reads nothing while the process has no reason to poll.
+// monitorHostLoad reads nothing while the process neither polls nor needs several workers.
 func (p *pool) monitorHostLoad() {
 	var previous hostTimes
 	for range time.Tick(hostSampleInterval) {
 		isActive := timeutil.ReadMonotonicClock()-time.Duration(p.activityTime.Load()) < hostSampleInterval
-		if !isActive || !p.isHostFull.Load() && !p.isPolling() {
+		if !isActive || !p.isHostFull.Load() && !p.isPolling() && p.workerCount.Load() == 1 {
 			previous = hostTimes{}
 			continue
 		}

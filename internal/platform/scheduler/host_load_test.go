@@ -1,6 +1,24 @@
 package scheduler
 
-import "testing"
+import (
+	"testing"
+
+	"quorate/internal/platform/timeutil"
+)
+
+func TestPoolKeepsItsSpareWorkerOnlyOnAHostWithRoom(t *testing.T) {
+	const workerCount, busyShare = 4, fullShare * 65 / 100
+	for _, isHostFull := range []bool{false, true} {
+		p := &pool{poller: newPoller(), maxWorkerCount: workerCount}
+		p.workerCount.Store(workerCount)
+		p.busyShare.Store(busyShare)
+		p.isHostFull.Store(isHostFull)
+		w := &worker{pool: p, windowStartTime: timeutil.ReadMonotonicClock(), idleTime: sizingWindow * (fullShare - busyShare) / fullShare}
+		if hasRetired := w.resizePool(w.windowStartTime + sizingWindow); hasRetired != isHostFull {
+			t.Errorf("hasRetired = %t with isHostFull = %t, expected them to be equal", hasRetired, isHostFull)
+		}
+	}
+}
 
 func TestPollingStopsOnAFullHostUntilItHasRoomForPolling(t *testing.T) {
 	var policy pollingPolicy

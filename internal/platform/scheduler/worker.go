@@ -18,17 +18,31 @@ const (
 	// pollingTime is how long workers poll after the last task, if their pollingPolicy allows it.
 	pollingTime = 300 * time.Microsecond
 
-	// Once in a sizingWindow, the pool grows if its workers are busy for more than maxBusyShare of the
-	// time, and shrinks if the remaining ones would be busy for less than targetBusyShare.
-	sizingWindow                             = 20 * time.Millisecond
-	targetBusyShare, maxBusyShare, fullShare = 7500, 8800, 10000
-	// It also grows while more than maxReadyTasksPerWorker are ready; see growForBacklog.
+	// The pool applies its sizingLimits once in a sizingWindow. Busy shares are parts of fullShare.
+	sizingWindow = 20 * time.Millisecond
+	fullShare    = 10000
+	// More than maxReadyTasksPerWorker ready tasks are a backlog; see growForBacklog.
 	maxReadyTasksPerWorker = 6
-	maxBacklogTime         = 2 * time.Millisecond
 
 	// maxConsecutivePeerTasks keeps a backlog of peer tasks from starving the others, which include forwarded calls.
 	maxConsecutivePeerTasks = 8
 )
+
+// sizingLimits make the pool grow if its workers are busy for more than maxBusyShare of the time or have a backlog for
+// maxBacklogTime, and shrink if the remaining ones would be busy for less than targetBusyShare.
+type sizingLimits struct {
+	targetBusyShare, maxBusyShare int64
+	maxBacklogTime                time.Duration
+}
+
+// getSizingLimits keeps the pool small on a full host. A worker that waits for a processor counts as busy, so the
+// usual limits would add workers that only lengthen that wait (journal/decisions/peak-load.md).
+func (p *pool) getSizingLimits() sizingLimits {
+	if p.isHostFull.Load() {
+		return sizingLimits{targetBusyShare: 9300, maxBusyShare: 9900, maxBacklogTime: 30 * time.Millisecond}
+	}
+	return sizingLimits{targetBusyShare: 7500, maxBusyShare: 8800, maxBacklogTime: 2 * time.Millisecond}
+}
 
 // The states of a worker. One that has left is in no count of its pool.
 const (
@@ -122,7 +136,7 @@ func (p *pool) hasBacklog() bool {
 // growForBacklog adds a worker for each maxBacklogTime in which the queues have not been empty. A shorter
 // backlog is over before a thread has woken.
 func (p *pool) growForBacklog(now time.Duration) {
-	if p.hasBacklog() && now-time.Duration(p.backlogStartTime.Load()) >= maxBacklogTime {
+	if p.hasBacklog() && now-time.Duration(p.backlogStartTime.Load()) >= p.getSizingLimits().maxBacklogTime {
 		p.backlogStartTime.Store(int64(now))
 		p.growPool()
 	}
@@ -170,11 +184,12 @@ func (w *worker) resizePool(now time.Duration) (hasRetired bool) {
 	// One worker's window is a noisy sample, so it moves an average over about two windows of all of them.
 	busyShare := p.busyShare.Add((int64(fullShare-fullShare*w.idleTime/(now-w.windowStartTime)) - p.busyShare.Load()) / (2 * count))
 	w.windowStartTime, w.idleTime = now, 0
-	isSurplus := count > 1 && busyShare*count < targetBusyShare*(count-1)
+	limits := p.getSizingLimits()
+	isSurplus := count > 1 && busyShare*count < limits.targetBusyShare*(count-1)
 	if isSurplus {
 		w.leavePool(workerRunning)
 		p.busyShare.Store(busyShare * count / (count - 1))
-	} else if previous := p.growthTime.Load(); busyShare > maxBusyShare && count < int64(p.maxWorkerCount) &&
+	} else if previous := p.growthTime.Load(); busyShare > limits.maxBusyShare && count < int64(p.maxWorkerCount) &&
 		now-time.Duration(previous) >= sizingWindow && p.growthTime.CompareAndSwap(previous, int64(now)) {
 		p.growPool()
 		p.busyShare.Store(busyShare * count / (count + 1))
