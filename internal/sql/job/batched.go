@@ -122,7 +122,7 @@ func (r *batchedRun) runBatch() (isFinished bool, _ error) {
 	}
 	r.rows.Release()
 	if !hadBacklog && (!plan.usesKeys || len(plan.keys) == r.rowCount) { // The time of a shorter batch says little.
-		r.rowCount = r.pacer.scaleBatchSize(r.rowCount)
+		r.rowCount = r.scaleBatchSize(r.rowCount)
 	}
 	return isFinished, nil
 }

@@ -17,6 +17,8 @@ const (
 	maxPauseCredit = time.Millisecond
 	// maxBusyStepCount replaces maxPipelinedStepCount on a busy writer, where steps are short.
 	maxBusyStepCount = 8
+	// maxQueuedStepTime keeps a step below writer.Options.LongWriteThreshold.
+	maxQueuedStepTime = 10 * time.Millisecond
 )
 
 // idleShare spaces the steps of a job by the writer's idle time. Unlike a paced step, such a step does not wait for its
@@ -24,6 +26,9 @@ const (
 type idleShare struct {
 	pending       []*sharedStep
 	nextStartTime time.Time
+	// minShare replaces minWriterShare if it is higher. queueTime is the average wait of a step for the writer.
+	minShare  float64
+	queueTime time.Duration
 	// last is the latest committed step. elapsedTime and availableTime are sums that decay with each step. The writer
 	// was idle or ran the job for the latter.
 	last                       *sharedStep
@@ -51,7 +56,12 @@ func (s *idleShare) recordCommit(step *sharedStep) {
 }
 
 func (s *idleShare) getShare() float64 {
-	return max(idleTimeShare*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare)
+	return max(idleTimeShare*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare, s.minShare)
+}
+
+// getMinStepTime returns the length that steps need for their least share, since each waits behind the other writes.
+func (s *idleShare) getMinStepTime() time.Duration {
+	return min(time.Duration(max(minWriterShare, s.minShare)*float64(s.queueTime)), maxQueuedStepTime)
 }
 
 // waitForSharedSteps returns once at most remainingCount steps of runSharedStep have not committed.
@@ -94,9 +104,9 @@ func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
 	}
 	step, executed := &sharedStep{pendingStep: pendingStep{done: make(chan struct{})}}, make(chan error, 1)
 	var startTime time.Time
+	submitTime := time.Now()
 	go func() {
 		defer close(step.done)
-		submitTime := time.Now()
 		var commitError error
 		step.report, _, commitError = j.epoch.RunStep(func(head *writer.Head) error {
 			startTime = time.Now()
@@ -119,6 +129,7 @@ func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
 		runError = <-executed
 	}
 	s.pending, j.pacer.executionTime = append(s.pending, step), step.endTime.Sub(startTime)
+	s.queueTime += (startTime.Sub(submitTime) - s.queueTime) / smoothingStepCount
 	if earliest := startTime.Add(-maxPauseCredit); s.nextStartTime.Before(earliest) {
 		s.nextStartTime = earliest
 	}

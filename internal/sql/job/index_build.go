@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 
@@ -22,11 +23,14 @@ type indexBuild struct {
 	logPosition, logEnd int64
 	// The next two fields are the state of the log when adjustUrgency last measured it.
 	measuredPosition, measuredEnd int64
+	batchChangeCount              int
 	mayRestart                    bool
 	// failure is the error that the statement had on some version during the build.
 	failure   *query.Error
 	isAdopted bool
 }
+
+var errSetOwned = errors.New("another job is building the same index")
 
 // indexTarget is an index with its table. A new index has no name, and the client's statement as its SQL.
 type indexTarget struct {
@@ -41,7 +45,12 @@ func (b *indexBuild) run(target indexTarget) (err error) {
 	if err := b.defineTarget(target); err != nil {
 		return err
 	}
-	if err := b.runSchemaStep(b.claimSet); err != nil {
+	for err = b.runSchemaStep(b.claimSet); errors.Is(err, errSetOwned); err = b.runSchemaStep(b.claimSet) {
+		if err := b.sleep(pollInterval); err != nil {
+			return err
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if b.index.isRewrite {
@@ -74,16 +83,26 @@ func (b *indexBuild) defineTarget(target indexTarget) (err error) {
 	return err
 }
 
-// claimSet continues the set of an earlier attempt at the same index, or creates one.
+// claimSet continues the set of an earlier attempt at the same index, or creates one. A job without a set gets errSetOwned
+// while that attempt runs.
 func (b *indexBuild) claimSet(head *writer.Head) error {
 	sets, identity := b.epoch.getStagedSets(), xxh3.Hash(staged.Encode([]any{b.index.table.sql, b.index.Definition, b.index.selection, b.table.source}))
+	mustWait := false
 	for _, set := range sets.sets {
-		if set.record.Identity == identity && set.record.IsResumable && set.capture != nil && !set.isOwned {
-			set.isOwned, b.set, b.progress, b.logPosition = true, set, set.record.Builds[0], set.record.LogPosition
+		switch {
+		case set.record.Identity != identity || !set.record.IsResumable || set.capture == nil || set.owner == b.job:
+		case set.owner != nil:
+			// The same statement arrives again before this leader has noticed that its first node has failed.
+			mustWait = mustWait || !sets.hasOwner(b.job)
+		default:
+			set.owner, b.set, b.progress, b.logPosition = b.job, set, set.record.Builds[0], set.record.LogPosition
 			return nil
 		}
 	}
-	set := &stagedSet{id: rand.Uint64(), isOwned: true, record: stagedRecord{
+	if mustWait {
+		return errSetOwned
+	}
+	set := &stagedSet{id: rand.Uint64(), owner: b.job, record: stagedRecord{
 		IsResumable: b.manager.CanResumeBuilds != nil && b.manager.CanResumeBuilds(), Identity: identity, Builds: make([]buildProgress, 1),
 		LoggedTable: b.index.table.name, LoggedObject: b.table.source, LoggedColumns: b.index.listCapturedColumns(),
 	}}
@@ -113,7 +132,13 @@ func (b *indexBuild) recordFailure(err error) error {
 	return err
 }
 
-// close removes the hidden objects, unless the epoch has ended.
+// isWorthKeeping reports whether the statement has lost its client, whose node may have failed, after it has stored work.
+func (b *indexBuild) isWorthKeeping() bool {
+	progress := &b.set.record.Builds[0]
+	return errors.Is(context.Cause(b.ctx), context.Canceled) && b.set.record.IsResumable && !b.set.isRemoved && (len(progress.Runs) > 0 || progress.MergedCount > 0)
+}
+
+// close removes the hidden objects, unless the epoch has ended or the same statement may continue the build.
 func (b *indexBuild) close() {
 	if b.finder != nil {
 		b.finder.close()
@@ -127,6 +152,11 @@ func (b *indexBuild) close() {
 	_ = b.pipeline.waitForSteps(0) // It fails only if the epoch has ended.
 	// The client should not see the objects after its statement, and a long write that follows must not start again.
 	if b.runStep(func(head *writer.Head) error {
+		if b.isWorthKeeping() {
+			b.set.owner = nil
+			b.manager.scheduleExpiry(b.epoch, b.set, b.manager.getStagedLease())
+			return b.epoch.getStagedSets().storeRecord(head, b.set)
+		}
 		if head.HasTableLock() && !b.set.isRemoved {
 			return writer.ErrTableLocked
 		}

@@ -2,20 +2,16 @@ package job
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 	"quorate/internal/sql/btree"
-	"quorate/internal/sql/fileformat"
-	"quorate/internal/sql/rowchange"
-	"quorate/internal/sql/session"
-	"quorate/internal/sql/sqlite"
 	"quorate/internal/sql/staged"
-	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 )
@@ -24,8 +20,13 @@ import (
 // has in a later version. Both do nothing if the b-tree already agrees. A row that changes again is logged again, so the
 // b-tree is exact once the log is applied, whichever versions the scan has seen and however often a change is applied.
 
-// logBatchStepCount is about the number of steps that apply changes from one version. The last records the position.
-const logBatchStepCount = 8
+const (
+	// A batch has the changes that are applied from one version. Its last step records the position, so the first batch of an
+	// epoch has only about logBatchStepCount steps. The later ones double, because each visits a busy row only once.
+	logBatchStepCount, maxBatchChangeCount, maxBatchChangeBytes = 8, 1 << 16, 8 << 20
+	// urgentStepFactor enlarges the steps while the log grows quickly. Each may wait behind many writes.
+	urgentStepFactor = 2
+)
 
 // Applying a change takes as long as building entriesPerChange entries. The build therefore starts again, once, after a
 // transaction that has changed that share of the rows.
@@ -93,34 +94,93 @@ func (b *indexBuild) adjustUrgency(logEnd int64) {
 }
 
 func (b *indexBuild) applyLogBatch(head *writer.Head) error {
-	edits, position, err := b.readLogBatch()
+	edits, position, err := b.readLogBatch(head == nil)
 	if err != nil {
 		return err
 	}
 	if head != nil {
 		return b.applyEdits(head, edits, position)
 	}
-	tree, err := b.finder.schema.findTree(b.finder.file, b.set.id, staged.GetIndexRole(0))
-	stored := btree.NewIndex(tree, b.index.order)
+	if edits, err = b.omitAppliedEdits(edits); err != nil {
+		return err
+	}
 	for isFirst := true; (isFirst || len(edits) > 0) && err == nil; isFirst = false {
-		chunk, reachedPosition := edits[:min(len(edits), b.pacer.getStepPageCount())], b.logPosition
+		editCount := b.pacer.getStepPageCount()
+		if b.pacer.isUrgent {
+			editCount *= urgentStepFactor
+		}
+		chunk, reachedPosition := edits[:min(len(edits), editCount)], b.logPosition
 		if edits = edits[len(chunk):]; len(edits) == 0 {
 			reachedPosition = position
 		}
-		for _, edit := range chunk { // The writer must not wait for the disk.
-			if _, err := stored.Find(edit.entry, len(b.index.order)); err != nil {
-				return err
-			}
-		}
-		if err = b.sleep(0); err == nil { // Clients' writes run while the step commits. A pause as well would let the log win.
-			err = b.runStep(func(head *writer.Head) error { return b.applyEdits(head, chunk, reachedPosition) })
-		}
+		err = b.runSharedStep(len(chunk), func(head *writer.Head) error { return b.applyEdits(head, chunk, reachedPosition) })
 	}
-	return err
+	return cmp.Or(b.waitForSharedSteps(0), err) // The next batch must find these edits in its version.
 }
 
-// readLogBatch returns the edits for the log after b.logPosition up to position, by the selected version.
-func (b *indexBuild) readLogBatch() (edits []entryEdit, position int64, _ error) {
+// omitAppliedEdits removes the edits with which the b-tree in the selected version agrees. Those are most, because the scan
+// or an earlier batch has seen a later state of their rows. It also reads the pages of the others, which the writer then need not.
+func (b *indexBuild) omitAppliedEdits(edits []entryEdit) ([]entryEdit, error) {
+	isApplied := make([]bool, len(edits))
+	err := b.runLookups(len(edits), true, func(finder *entryFinder, start, end int) error {
+		tree, err := finder.schema.findTree(finder.file, b.set.id, staged.GetIndexRole(0))
+		stored := btree.NewIndex(tree, b.index.order)
+		for index := start; index < end && err == nil; index++ {
+			var found []byte
+			found, err = stored.Find(edits[index].entry, len(b.index.order))
+			// An entry that is only equal in the order of the index may have another content.
+			isApplied[index] = edits[index].isDeleted && found == nil || !edits[index].isDeleted && bytes.Equal(found, edits[index].entry)
+		}
+		return err
+	})
+	var remaining []entryEdit
+	var deleted [][]byte
+	for index, edit := range edits { // The deletions come first, in order.
+		if edit.isDeleted && !isApplied[index] {
+			deleted = append(deleted, edit.entry)
+		} else if isApplied[index] && !edit.isDeleted {
+			_, isDeleted := slices.BinarySearchFunc(deleted, edit.entry, b.index.order.Compare)
+			isApplied[index] = !isDeleted
+		}
+		if !isApplied[index] {
+			remaining = append(remaining, edit)
+		}
+	}
+	return remaining, err
+}
+
+// runLookups divides count lookups in the selected version among several finders, so that their page misses overlap.
+func (b *indexBuild) runLookups(count int, mayUseWorkers bool, run func(finder *entryFinder, start, end int) error) error {
+	const maxWorkerCount, lookupsPerWorker = 3, 1024
+	workerCount := min(count/lookupsPerWorker, maxWorkerCount)
+	if workerCount < 2 || !mayUseWorkers {
+		return run(b.finder, 0, count)
+	}
+	var workers errgroup.Group
+	for index := range workerCount {
+		version := b.finder.version
+		version.Retain()
+		workers.Go(func() error {
+			defer version.Release()
+			return b.runRecovering(func() error {
+				finder, err := b.newEntryFinder(b.table, b.index)
+				if err != nil {
+					return err
+				}
+				defer finder.close()
+				version.Retain()
+				if err := finder.selectVersion(version); err != nil {
+					return err
+				}
+				return run(finder, count*index/workerCount, count*(index+1)/workerCount)
+			})
+		})
+	}
+	return workers.Wait()
+}
+
+// readLogBlocks returns the changes after b.logPosition up to position, by the selected version.
+func (b *indexBuild) readLogBlocks() (changes []byte, position int64, _ error) {
 	log, err := b.finder.schema.findTree(b.finder.file, b.set.id, staged.RoleLog)
 	if err != nil {
 		return nil, 0, err
@@ -130,17 +190,27 @@ func (b *indexBuild) readLogBatch() (edits []entryEdit, position int64, _ error)
 		return nil, 0, err
 	}
 	b.adjustUrgency(logEnd)
-	var changes []byte
+	b.batchChangeCount = min(max(2*b.batchChangeCount, logBatchStepCount*b.pacer.getStepPageCount()), maxBatchChangeCount)
+	var largestCount int64
+	position = b.logPosition
 	err = log.ScanRows(b.logPosition+1, func(rowid int64, record []byte) bool {
-		changes, position = append(changes, getBlob(record)...), rowid
-		return position-b.logPosition < int64(logBatchStepCount*b.pacer.getStepPageCount())
+		changes, position, largestCount = append(changes, getBlob(record)...), rowid, max(largestCount, rowid-position)
+		return position-b.logPosition < int64(b.batchChangeCount) && len(changes) < maxBatchChangeBytes
 	})
+	if err == nil && (position == b.logPosition || b.mayRestart && largestCount > max(minRestartChangeCount, b.progress.MergedCount/entriesPerChange)) {
+		err = errConflict
+	}
+	return changes, position, err
+}
+
+// readLogBatch returns the edits for the result of readLogBlocks.
+func (b *indexBuild) readLogBatch(mayUseWorkers bool) (edits []entryEdit, position int64, _ error) {
+	changes, position, err := b.readLogBlocks()
 	if err != nil {
 		return nil, 0, err
-	} else if position == 0 || b.mayRestart && position-b.logPosition > max(minRestartChangeCount, b.progress.MergedCount/entriesPerChange) {
-		return nil, 0, errConflict
 	}
-	var deleted, inserted [][]byte
+	var deleted [][]byte
+	var keys [][]query.Value
 	var values []query.Value
 	keyLength, imageLength := len(b.index.table.key), len(b.index.listCapturedColumns())
 	for reader := codec.NewReader(changes); reader.Len() > 0; {
@@ -151,17 +221,26 @@ func (b *indexBuild) readLogBatch() (edits []entryEdit, position int64, _ error)
 		for values = values[:0]; len(values) < valueCount; {
 			values = append(values, query.ReadValue(&reader))
 		}
-		newEntry, err := b.finder.findEntry(values[:keyLength])
 		var oldEntry []byte
-		if err == nil && valueCount > keyLength {
+		if err = reader.Err(); err == nil && valueCount > keyLength {
 			oldEntry, err = b.computeFormerEntry(values[keyLength:])
 		}
-		if err = errors.Join(err, reader.Err()); err != nil {
+		if err != nil {
 			return nil, 0, err
 		}
-		deleted, inserted = append(deleted, oldEntry), append(inserted, newEntry)
+		deleted, keys = append(deleted, oldEntry), append(keys, slices.Clone(values[:keyLength]))
 	}
-	return b.appendEdits(b.appendEdits(nil, deleted, true), inserted, false), position, nil
+	order := b.index.table.key.newOrder()
+	slices.SortFunc(keys, order)
+	keys = slices.CompactFunc(keys, func(left, right []query.Value) bool { return order(left, right) == 0 })
+	inserted := make([][]byte, len(keys))
+	err = b.runLookups(len(keys), mayUseWorkers, func(finder *entryFinder, start, end int) (err error) {
+		for index := start; index < end && err == nil; index++ {
+			inserted[index], err = finder.findEntry(keys[index])
+		}
+		return err
+	})
+	return b.appendEdits(b.appendEdits(nil, deleted, true), inserted, false), position, err
 }
 
 // appendEdits sorts entries, so that a step changes few pages, and omits those that are nil or repeated.
@@ -216,74 +295,4 @@ func (b *indexBuild) findOutdatedDuplicate(target btree.Index, entry []byte) ([]
 		return nil, err
 	}
 	return other, nil
-}
-
-// computeFormerEntry takes the values of listCapturedColumns. It returns nil if that row has no entry.
-func (b *indexBuild) computeFormerEntry(image []query.Value) (entry []byte, err error) {
-	if b.index.isPlain {
-		return btree.AppendRecord(nil, image), nil
-	}
-	if b.evaluator == nil {
-		if b.evaluator, err = b.newEntryEvaluator(&b.finder.file.Header, b.index); err != nil {
-			return nil, err
-		}
-	}
-	entry, err = b.evaluator.computeEntry(image)
-	if _, isInvalid := errors.AsType[entryError](err); isInvalid { // No scan can have added an entry for such a row.
-		return nil, nil
-	}
-	return entry, err
-}
-
-// entryEvaluator passes rows through an empty table, so that its affinities, collations and generated columns apply.
-type entryEvaluator struct {
-	session                         *session.Session
-	insertRow, selectRow, deleteRow *sqlite.Statement
-}
-
-func (j *job) newEntryEvaluator(header *fileformat.Page, index *indexDefinition) (*entryEvaluator, error) {
-	connection, err := j.openScratch(session.ModeWrite, newScratchPages(*header))
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, column := range index.listCapturedColumns() {
-		if column == rowchange.RowidIndex {
-			names = append(names, index.table.key[0].name)
-		} else {
-			names = append(names, syntax.QuoteIdentifier(index.table.columns[column].name))
-		}
-	}
-	e, tableName := &entryEvaluator{session: connection}, index.table.quoteName()
-	err = errors.Join(connection.Execute(index.table.sql), connection.Begin())
-	for sql, statement := range map[string]**sqlite.Statement{
-		fmt.Sprintf("INSERT OR FAIL INTO %s (%s) VALUES (?%s)", tableName, strings.Join(names, ", "), strings.Repeat(", ?", len(names)-1)): &e.insertRow,
-		index.formatQuery("true"): &e.selectRow, "DELETE FROM " + tableName: &e.deleteRow,
-	} {
-		if err == nil {
-			*statement, err = connection.Prepare(sql)
-		}
-	}
-	if err != nil {
-		connection.Close()
-		return nil, err
-	}
-	return e, nil
-}
-
-func (e *entryEvaluator) computeEntry(image []query.Value) (record []byte, _ error) {
-	err := bindValues(e.insertRow, image)
-	if err == nil {
-		err = e.insertRow.Execute()
-	}
-	if query.GetClass(err) == query.ClassSQL { // The scratch table does not behave like the real one.
-		return nil, errUnsupported
-	} else if err != nil {
-		return nil, err
-	}
-	err = forEachEntry(e.session, e.selectRow, nil, func(entry []query.Value) { record = btree.AppendRecord(nil, entry) })
-	if deleteError := e.deleteRow.Execute(); deleteError != nil {
-		return nil, deleteError
-	}
-	return record, err
 }

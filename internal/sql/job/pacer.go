@@ -80,10 +80,11 @@ func (p *pacer) scaleRowCount(rowCount int, stepTime time.Duration) int {
 
 // scaleBatchSize is scaleRowCount for shared steps. They do not wait for their commits, so on a busy writer they can be half
 // as long. It keeps minBatchRowCount rows in a step that takes less than maxStepTime.
-func (p *pacer) scaleBatchSize(rowCount int) int {
+func (j *job) scaleBatchSize(rowCount int) int {
+	p := &j.pacer
 	minRowCount, stepTime := rowCount, p.getStepTime()
 	if p.isBusy() {
-		stepTime /= 2
+		stepTime = max(stepTime/2, j.share.getMinStepTime())
 	}
 	if p.executionTime < maxStepTime {
 		minRowCount *= 2

@@ -23,6 +23,9 @@ const (
 	maxRoundKeyCount, minTableKeyCount = 1 << 16, 1 << 10
 	// Without a backlog, a round spreads its batches over this part of the interval.
 	spreadNumerator, spreadDenominator = 9, 10
+	// While a table has more expired rows than a round deletes, the expiry takes backlogShare of the writer however busy that
+	// is. Rows that expire faster than they are deleted would fill the disks.
+	backlogShare = 0.2
 	// minBatchInterval keeps the batches of a slow expiry few.
 	minBatchInterval = 2 * time.Millisecond
 )
@@ -107,11 +110,12 @@ func (k *retentionKeeper) runRound(interval time.Duration) (hasBacklog bool, _ e
 		return false, err
 	}
 	k.publishStatuses()
+	k.share.minShare = 0
 	pace := expiryPace{startTime: time.Now(), duration: interval*spreadNumerator/spreadDenominator - time.Since(startTime)}
 	for _, table := range k.tables {
 		pace.totalCount += len(table.keys)
 		if table.hasMoreKeys {
-			pace.duration = 0
+			pace.duration, k.share.minShare = 0, backlogShare
 		}
 	}
 	for _, table := range k.tables {

@@ -180,7 +180,7 @@ func (k *retentionKeeper) deleteBatch(table *expiringTable, keys [][]query.Value
 	switch {
 	case err == nil:
 		k.share.runAfterCommit(recordDeletion)
-		if rowCount := k.pacer.scaleBatchSize(len(keys)); len(keys) == table.rowCount || rowCount < len(keys) {
+		if rowCount := k.scaleBatchSize(len(keys)); len(keys) == table.rowCount || rowCount < len(keys) {
 			table.rowCount = min(rowCount, maxListedKeyCount)
 		}
 	case errors.Is(err, writer.ErrNeedsJob) && len(keys) == 1: // Its triggers or foreign keys change many rows.

@@ -17,8 +17,8 @@ const (
 	// maxSchemaChangeAttemptCount limits how often other schema changes can make one start again.
 	maxSchemaChangeAttemptCount = 3
 	// finalRowCount is the number of changed rows that the final step may apply to the built indexes. Each
-	// round that does not reduce the number adds as many.
-	finalRowCount = 48
+	// round that does not reduce the number doubles it, because a round lasts several commits however few rows it has.
+	finalRowCount, maxDoublingCount = 48, 6
 	// After this many such rounds the job no longer pauses, and then it locks the tables.
 	urgentStallCount, lockingStallCount = 3, 8
 )
@@ -189,7 +189,7 @@ func (r *catchUpRound) runInStep(head *writer.Head) (writer.Outcome, error) {
 		tables[build.index.table.name] = true
 		r.rowCount += changeCount
 	}
-	if r.rowCount > finalRowCount*(1+r.stallCount) {
+	if r.rowCount > finalRowCount<<min(r.stallCount, maxDoublingCount) {
 		if r.stallCount >= lockingStallCount && r.lock == nil {
 			r.lockTables(head, tables, &r.command.Request)
 		}

@@ -91,7 +91,7 @@ func (m *Manager) scheduleExpiry(e *epoch, set *stagedSet, delay time.Duration) 
 	time.AfterFunc(delay, func() {
 		_, _, _ = e.RunStep(func(*writer.Head) error { // It fails only if the epoch has ended.
 			switch remaining := time.Until(time.UnixMilli(set.record.Deadline)); {
-			case set.isRemoved || set.isOwned:
+			case set.isRemoved || set.owner != nil:
 			case remaining > 0:
 				m.scheduleExpiry(e, set, min(remaining, m.getStagedLease()))
 			default:

@@ -105,8 +105,9 @@ type stagedSet struct {
 	record stagedRecord
 	// capture is nil unless the changes of a table are being logged.
 	capture *rowchange.Capture
-	// isOwned keeps the set from expiring while an index build runs.
-	isOwned, isRemoved bool
+	// owner is the job of a running index build, which keeps the set from expiring, or nil.
+	owner     *job
+	isRemoved bool
 	// isAbandoned marks an inherited set that no job can continue. It does not change.
 	isAbandoned bool
 }
@@ -121,6 +122,15 @@ type stagedSets struct {
 	// inherited holds the sets at the start of the epoch. It does not change.
 	inherited []*stagedSet
 	loads     loadRegistry
+}
+
+func (s *stagedSets) hasOwner(owner *job) bool {
+	for _, set := range s.sets {
+		if set.owner == owner {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *epoch) getStagedSets() *stagedSets { return e.JobState.(*stagedSets) }

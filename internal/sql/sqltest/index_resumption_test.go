@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -113,6 +114,39 @@ func TestResumedIndexBuildFindsADuplicateThatWasWrittenWithoutIt(t *testing.T) {
 	requireContains(t, node.executeAtomic(createSQL), "UNIQUE constraint failed: t.a")
 	requireEqual(t, node.countPhase("building"), 1)
 	requireEqual(t, node.queryInteger(countHiddenSQL), 0)
+	node.requireIntegrity()
+}
+
+func TestIndexBuildOfAFailedNodeIsContinuedUnderTheSameLeader(t *testing.T) {
+	const createSQL = "CREATE INDEX i ON t (a)"
+	node := newResumingNode(t, time.Hour, "CREATE TABLE t AS SELECT value AS a FROM generate_series(1, 9000)")
+	ctx, cancel := context.WithCancel(t.Context())
+	wait, resume := node.pauseCleanup("catching up")
+	getFirstResult := node.submitCommand(ctx, newCommand(newRequest(true, createSQL)))
+	wait()
+	getSecondResult := node.submitCommand(t.Context(), newCommand(newRequest(true, createSQL))) // The leader has not noticed the failure yet.
+	node.mustExecute("UPDATE t SET a = -a WHERE a = 8000")
+	cancel()
+	resume()
+	requireContains(t, getFirstResult(), "canceled")
+	requireContains(t, getSecondResult(), "changed 0")
+	requireEqual(t, node.countPhase("building"), 1)
+	requireEqual(t, node.queryInteger(countHiddenSQL), 0)
+	node.requireIntegrity()
+}
+
+func TestIndexBuildFollowsALongLogOfRepeatedChanges(t *testing.T) {
+	const createSQL = "CREATE UNIQUE INDEX i ON t (a COLLATE NOCASE)"
+	node := newResumingNode(t, time.Hour, "CREATE TABLE t AS SELECT 'k' || value AS a, value AS n FROM generate_series(1, 6000)")
+	_, finish := node.pauseAtPhase("catching up", newRequest(true, createSQL))
+	for _, sql := range []string{
+		"a = upper(a) WHERE n % 2 = 0", "a = 'x' || n WHERE n % 3 = 0", "a = 'k' || (6003 - n) WHERE n % 6 = 3", "a = lower(a) WHERE n % 4 = 0", "a = a || '.'", "a = rtrim(a, '.') WHERE n > 999",
+	} {
+		node.mustExecute("UPDATE t SET " + sql)
+	}
+	requireContains(t, finish(), "changed 0")
+	requireEqual(t, node.countPhase("building")+node.countPhase(fallbackPhase), 1)
+	requireEqual(t, node.querySQL("SELECT count(*) FROM (SELECT a COLLATE BINARY FROM t INDEXED BY i WHERE a COLLATE NOCASE > '' EXCEPT SELECT a FROM t NOT INDEXED)"), "0")
 	node.requireIntegrity()
 }
 
