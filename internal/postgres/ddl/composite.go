@@ -81,6 +81,26 @@ func alterAttributes(c *change, statement *ast.AlterTableStmt) string {
 	return "ALTER TYPE"
 }
 
+// checkRowTypeIsAcyclic precedes each change of relation, because catalog.Database.GetType would recurse forever on a cycle.
+func checkRowTypeIsAcyclic(c *change, relation *catalog.Relation) {
+	visited := map[catalog.OID]bool{}
+	var visitColumns func(container *catalog.Relation)
+	visitColumns = func(container *catalog.Relation) {
+		for _, column := range container.ListColumns() {
+			member, isRowType := c.Scope.FindOwner(column.Type).(*catalog.Relation)
+			if !isRowType || visited[member.OID] {
+				continue
+			}
+			if member.OID == relation.OID {
+				fail(sqlstate.InvalidTableDefinition, "composite type %s cannot be made a member of itself", relation.Name)
+			}
+			visited[member.OID] = true
+			visitColumns(member)
+		}
+	}
+	visitColumns(relation)
+}
+
 // checkCompositeColumns follows each statement. A stored record has the names and types of its fields, so only a type
 // that cannot change while a table uses it can be stored.
 func checkCompositeColumns(c *change) {
@@ -91,7 +111,7 @@ func checkCompositeColumns(c *change) {
 		}
 		for _, column := range relation.ListColumns() {
 			if owner, isRowType := c.Scope.FindOwner(column.Type).(*catalog.Relation); isRowType {
-				refuseIf(owner.Kind != catalog.KindComposite || owner == relation, "a column with the row type of a table or a view, or with its own type,")
+				refuseIf(owner.Kind != catalog.KindComposite, "a column with the row type of a table or a view")
 			}
 		}
 	}
