@@ -160,3 +160,16 @@ func TestLimitEndsItsInput(t *testing.T) {
 		t.Errorf("%s returns %s, expected 20001|1", sql, actual)
 	}
 }
+
+func TestReportNeedsThePrivilegesOfItsTables(t *testing.T) {
+	d := openDatabase(t, createNumbersSQL, "CREATE ROLE clerk LOGIN", "GRANT SELECT (remainder) ON numbers TO clerk")
+	selectExecutor(d, "required").MustRun("SELECT max(label) FROM numbers")
+	d.Settings = query.NewSettings("billing", "clerk", map[string]string{settings.ReportExecutor: "required"})
+	if actual := d.MustRun("SELECT sum(remainder) FROM numbers"); actual != "1485000" {
+		t.Errorf("the sum of the granted column is %s, expected 1485000", actual)
+	}
+	_, err := d.Run("SELECT max(label) FROM numbers")
+	if actual, _ := errors.AsType[*query.Error](err); actual == nil || actual.Code != sqlstate.InsufficientPrivilege {
+		t.Errorf("the query of another column ends with %v, expected SQLSTATE %s", err, sqlstate.InsufficientPrivilege)
+	}
+}

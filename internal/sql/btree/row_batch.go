@@ -91,7 +91,7 @@ func (b *RowBatch) AddLeafRows(pageIndex, firstCell int) (nextCell int, _ error)
 	}
 	rowids, locations := b.Rowids, b.locations
 	for index := firstCell; index < cellCount; index, row = index+1, row+1 {
-		cellOffset := int(binary.BigEndian.Uint16(page[rightChildOffset+cellOffsetBytes*index:]))
+		cellOffset := min(int(binary.BigEndian.Uint16(page[rightChildOffset+cellOffsetBytes*index:])), usableBytes)
 		fields := locations[row*fieldCount:][:fieldCount]
 		if rowid, offset, payloadBytes := parseShortCell(binary.BigEndian.Uint64(page[cellOffset : cellOffset+8])); payloadBytes <= usableBytes-maxLocalMarginBytes {
 			if offset += cellOffset; offset+payloadBytes <= usableBytes && locateShortFields(fields, page[offset:offset+payloadBytes], uint32(start+offset)) {
@@ -99,7 +99,7 @@ func (b *RowBatch) AddLeafRows(pageIndex, firstCell int) (nextCell int, _ error)
 				continue
 			}
 		}
-		parsed, isValid := parseCell(tableLeaf, page[min(cellOffset, usableBytes):], usableBytes)
+		parsed, isValid := parseCell(tableLeaf, page[cellOffset:], usableBytes)
 		if !isValid {
 			return 0, fmt.Errorf("%w: cell %d ends after a leaf of the table at page %d", fileformat.ErrMalformed, index, b.tree.Root)
 		}
