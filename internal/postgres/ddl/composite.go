@@ -81,21 +81,22 @@ func alterAttributes(c *change, statement *ast.AlterTableStmt) string {
 	return "ALTER TYPE"
 }
 
-// checkRowTypeIsAcyclic precedes each change of relation, because catalog.Database.GetType would recurse forever on a cycle.
-func checkRowTypeIsAcyclic(c *change, relation *catalog.Relation) {
-	visited := map[catalog.OID]bool{}
+// checkRowTypeNesting precedes each change of relation. catalog.Database.GetType expands every nested field, so it would
+// recurse forever on a cycle, and take exponential time for a chain of types that each contain the previous one twice.
+func checkRowTypeNesting(c *change, relation *catalog.Relation) {
+	const maxFieldCount = 1 << 17
+	fieldCount := 0
 	var visitColumns func(container *catalog.Relation)
 	visitColumns = func(container *catalog.Relation) {
 		for _, column := range container.ListColumns() {
-			member, isRowType := c.Scope.FindOwner(column.Type).(*catalog.Relation)
-			if !isRowType || visited[member.OID] {
-				continue
+			if fieldCount++; fieldCount > maxFieldCount {
+				fail(sqlstate.ProgramLimitExceeded, "composite type %s has more than %d nested fields", relation.Name, maxFieldCount)
 			}
-			if member.OID == relation.OID {
+			if member, isRowType := c.Scope.FindOwner(column.Type).(*catalog.Relation); isRowType && member.OID == relation.OID {
 				fail(sqlstate.InvalidTableDefinition, "composite type %s cannot be made a member of itself", relation.Name)
+			} else if isRowType {
+				visitColumns(member)
 			}
-			visited[member.OID] = true
-			visitColumns(member)
 		}
 	}
 	visitColumns(relation)

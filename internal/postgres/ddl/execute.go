@@ -268,7 +268,7 @@ func (c *change) failOrSkip(isSkipped bool, code sqlstate.Code, format string, a
 
 func (c *change) putObject(object catalog.Object) {
 	if relation, isRelation := object.(*catalog.Relation); isRelation {
-		checkRowTypeIsAcyclic(c, relation)
+		checkRowTypeNesting(c, relation)
 	}
 	if c.Scope.FindObject(object.GetHeader().OID) == nil {
 		c.initializePrivileges(object)

@@ -271,3 +271,10 @@ func TestLongPostgresSchemaChangesRunAsJobs(t *testing.T) {
 	node.waitForCleanup()
 	node.requireIntegrity()
 }
+
+func TestNestedCompositeTypesHaveALimitedFieldCount(t *testing.T) {
+	d := newTestNode(t).CreateDatabase("shop", "CREATE TYPE pair0 AS (id int)")
+	_, err := d.Run(`DO $$ BEGIN FOR level IN 1..40 LOOP
+		EXECUTE format('CREATE TYPE pair%s AS (first pair%2$s, second pair%2$s)', level, level - 1); END LOOP; END $$`)
+	requireCode(t, err, sqlstate.ProgramLimitExceeded)
+}
