@@ -65,4 +65,22 @@ On 2 GB and a quiet host, runs of 36 s with two replacements hold the rate, on 2
 - The writer needs 29 µs for each write on this data, so it is at least 70% busy. With its preemptions on a full machine, that is the queue of the writes.
 
 We tried to save wakeups: on a full host, an idle worker slept for 50 µs without watching the sockets. That freed about one core, and gave 43 / 89 and 48 / 105. It was three lines, and is not committed.
+
+## Smaller pools on a full host
+
+A trace at 180,000 requests/s showed 36 workers on a machine that had about 24 cores for them. A worker that waits for a processor counts as busy, so contention grew the pools, and the generator's threads queued behind them.
+Variants switched every 2.1 s within one run of 26 s, without churn or stolen cores:
+
+| Variant | Workers: leader; follower | p50 | p90 | p99 | The generator's delay, p99 |
+|---|---|---|---|---|---|
+| Grow at 88% busy, or after a backlog of 2 ms | 9.6; 6.7 | 3.5 / 11 | 12 / 22 | 22 / 32 | 11 |
+| **Grow at 99%, or after 30 ms** | 6.0; 4.2 | 2.4 / 8.7 | 6.9 / 15 | 16 / 24 | 6.4 |
+| The same with polling | 6.5; 4.6 | 2.2 / 7.4 | 5.9 / 17 | 19 / 35 | 9.7 |
+| With polling, and the leader asks two voters for its reads | 6.1; 4.4 | 2.2 / 8.7 | 8.7 / 19 | 70 / 86 | 59 |
+
+The second row now applies while under 10% of the processors are idle. A fixed limit of 6 and 3 workers had given 16 / 24 against 39 / 51 at 160,000 requests/s with TLS, but a fixed number suits one machine.
+
+**What stands in the way of 5 / 10 is processor time.** At 204,000 requests/s the nodes need 24 cores, or 117 µs a request, and the generator most of the other 8. The rated load meets its target only while threads poll, which needs a tenth of the
+machine idle, so the two programs would have to save about a fifth. No function of a node has over 3% of its profile, apart from the kernel's context switches. A request's two socket calls take 15 µs and its SQL 19 µs. The writer is not the limit: 19 µs a write at the median.
+
 The next steps are clients on another machine, which returns a sixth of this one, and less work for each write on the writer.
