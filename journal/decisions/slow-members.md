@@ -120,11 +120,11 @@ On one machine with network namespaces and a light load, closed-loop writes retu
 to 96% after its bandwidth falls to 2 Mbit/s. No failover of five left a far leader. The falling bandwidth
 caused a transfer at 16 ms of delay. When that node was made leader again, the failure detector replaced it first.
 
-Repeated on a later build, writes returned to 86% and 100% in those two tests, and again no failover of five left a far leader.
+Repeated on c1660bc3, writes returned to 100% in those two tests, and again no failover of five left a far leader.
 
 ## What remains
 
-1. [At the rated load](../../docs/performance.md#clients-on-all-nodes), delay and a stopped follower meet the ratio within 5 s, and a stopped leader after 6. **Loss is shown only at a fourteenth of that load**: the quiet host lacked `nft`. A throwaway script routed the node's address through a delaying TUN device, which could drop packets too. `quorate bench` has no such faults of its own.
+1. [At the rated load](../../docs/performance.md#clients-on-all-nodes), delay, loss and stops meet the ratio within 5 s. A stopped leader needs all five, down from 6, and a stopped follower 4, down from 5; each is one run, and the lasting queue and the random delay were measured together. A delayed follower took 3 s before those changes. A throwaway script routed the node's address through a delaying TUN device, dropped packets with `nft`, and sent SIGSTOP and SIGCONT. `quorate bench` has no such faults of its own.
 2. A shortage of processors is detected late: Linux favours a thread that has slept, and the probes are such threads.
 3. A follower whose disk only reads slowly is noticed through its applier's misses alone. The time of readers' misses includes backups and snapshots, so we left it out.
 4. A pool returns only as its connections expire, and the Go client ignores `client_share`.
