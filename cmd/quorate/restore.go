@@ -19,6 +19,9 @@ import (
 
 func init() { registerCommand(newRestoreCommand) }
 
+// maxZstandardWindowBytes is the default limit of the zstd program.
+const maxZstandardWindowBytes = 128 << 20
+
 type restoreFlags struct {
 	overwrite            bool
 	checksum, outputPath string
@@ -83,7 +86,7 @@ func (f *restoreFlags) confirmReplacement(command *cobra.Command, source string)
 func (f *restoreFlags) uploadDatabase(command *cobra.Command, cluster *client.Client, source io.Reader, sizeBytes int64) error {
 	progress := newProgressBar(command, "Restore", sizeBytes)
 	defer progress.Close()
-	source = backup.Decompress(io.TeeReader(source, progress)) // The checksum is that of the content.
+	source = backup.Decompress(io.TeeReader(source, progress), maxZstandardWindowBytes) // The checksum is that of the content.
 	if f.checksum != "" {
 		source = backupfile.RequireChecksum(source, f.checksum)
 	}
@@ -95,6 +98,9 @@ func (f *restoreFlags) uploadDatabase(command *cobra.Command, cluster *client.Cl
 	warnings, err := cluster.RestoreWithWarnings(command.Context(), source, f.overwrite)
 	if mismatch, found := errors.AsType[backupfile.ChecksumError](err); found { // The node never received the end of the upload.
 		return fmt.Errorf("nothing was restored: %w", mismatch)
+	}
+	if invalid, found := errors.AsType[backup.DecompressionError](err); found {
+		return fmt.Errorf("nothing was restored: %w", invalid)
 	}
 	for _, warning := range warnings {
 		command.PrintErrln("Warning:", warning)

@@ -20,6 +20,8 @@ const (
 	// A file of minStreamedFileBytes that needs no conversion is replicated while it arrives. Of such a backup, only the
 	// checksum and schema are checked. The full check of a smaller one takes about a second (journal/decisions/restore.md).
 	minStreamedFileBytes = 64 << 20
+	// The levels of zstd up to 19 need at most maxZstandardWindowBytes.
+	maxZstandardWindowBytes = 8 << 20
 )
 
 var errNeedsImport = errors.New("the staged pages need a full import")
@@ -44,7 +46,7 @@ func (b *backupService) Restore(ctx context.Context, source io.Reader, overwrite
 	if r.ticket, err = b.calls.issueRestoreTicket(ctx, none{}); err != nil { // The ticket precedes the upload, which can take any time.
 		return nil, err
 	}
-	reader := bufio.NewReader(backup.Decompress(source))
+	reader := bufio.NewReader(backup.Decompress(source, maxZstandardWindowBytes))
 	if sizeBytes := importer.FindBackupBytes(reader); sizeBytes >= minStreamedFileBytes {
 		err = r.streamBackup(reader, sizeBytes)
 	} else if sizeBytes := importer.FindNativeFileBytes(reader); sizeBytes >= minStreamedFileBytes {

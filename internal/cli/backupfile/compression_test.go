@@ -19,7 +19,7 @@ func TestCompressKeepsTheContent(t *testing.T) {
 		}
 		compressed, err := io.ReadAll(Compress(bytes.NewReader(expected)))
 		require.NoError(t, err)
-		if actual, err := io.ReadAll(backup.Decompress(bytes.NewReader(compressed))); err != nil || !bytes.Equal(actual, expected) {
+		if actual, err := io.ReadAll(backup.Decompress(bytes.NewReader(compressed), frameBytes)); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("%d bytes returned as %d other bytes, with error %v", sizeBytes, len(actual), err)
 		}
 	}
