@@ -1,6 +1,6 @@
 # Replacing a node in passes from all sources
 
-Status: in progress
+Status: current
 
 ## Problem
 
@@ -99,6 +99,10 @@ row has the median of its windows, and the lowest where that differs much. A win
 **Two things stand in the way of 1.25 times, and the rate is neither.** Reads are at 1.4 times as soon as a voter is missing: a quorum then needs two of three followers instead of
 two of four. Writes double because the receiver shares one virtual disk with the five logs, which separate machines do not.
 
+A program without a database then made four logs sync every 0.5 ms beside a writer of 480 MB/s, on the same kind of disk. In the four of 11 rounds in which the host was quiet, the p99 of a
+commit was 1.0 to 1.5 ms alone, 1.9 to 4.6 with four writers of 1 MiB, and 1.0 to 2.6 with two of 128 KiB. In the other rounds, and on a second machine, the host's own variation hid any difference.
+Omitting the segments' syncs or allocating their space first gained nothing clear. Small steps have twice shown no gain in the product, so nothing was changed.
+
 An old image that the log still covers was replayed at full speed. With 20 s of log, that had a p99 of 3.5 / 8.4 in four windows, against 1.4 / 5.5 in five when the leader spreads it over
 2.5 s. The vote comes after 2.9 to 3.5 s instead of 2.1 to 3.1. The windows overlap (1.1–14 and 1.0–10 for reads), so the gain is probable and not proven.
 
@@ -173,6 +177,23 @@ The receiver computed on 3.1 of 8 cores, waited for its disk on 0.2 and left the
 
 A single wipe took **0.9 to 1.1 times the limit**, and a slow source 1.5 and 1.4 times that. With the data in memory, the p99 was 1.15 times for reads and 1.1 to 1.35 for writes.
 With little memory, the missing voter alone costs 1.4 / 1.3 times, and a transfer at 60% of its rate adds almost nothing. That led to the third pacer, below.
+
+### Full size, with the final pacer
+
+Other machines, build e9ad9d37, and the rated load for 570 s. The file had grown to 30.6 GB, with free pages. **One follower lost 4.3 to 5.4 cores to its host throughout**, so every row has a slow source.
+The link was not measured. No request failed; two of the three clients had passed their audit when the machines were handed on.
+
+| Case | Passes, s | Start to voter | Paced, s |
+|---|---|---|---|
+| A follower is wiped, twice | 40, 1.5, 0.8; 42, 1.7, 0.7 | 45.7; 48.1 | 3; 11 |
+| The leader is wiped | 44, 1.5, 1.1 | 49.5 | 10 |
+| The receiver is killed after 25 s. It resumes 3.3 million pages, and receives 4.4 million | 27, 0.7, 0.7 | 32.4 after the restart | 10 |
+| An image of 50 s, from the log | | 9.2 | |
+
+For each page, those wipes took 1.2 to 1.3 times as long as the first one above. The p99 was 25 / 31 with all voters and 33–36 / 43–45 with one missing, but 45 / 42 while a voter was down without any transfer:
+the quorum then needs the slow member. **The final pacer has no run on five healthy machines.** By its floor, a wipe of 28 s can take up to 40 s there.
+
+With the sign test, 17 consecutive wipes at 25.8 GB on quiet hosts, 12 of them of the leader, took 21 to 33 s.
 
 ## Decisions
 
@@ -291,19 +312,32 @@ The last faults were a wipe, a partition and an old image. Its longest stall was
 | 864383c3 | Six clusters on 8 cores, `--max-log-mib 8` | After 252 and 342: **the change feed lost a position**, for a second reason (feed-1). Fixed |
 | The same | The same, seed 340 | **1,009 passed**, in 14 minutes; the longest stall was 1.47 s |
 | The same | `--production`, five clusters on 8 cores, seed 200 | **1,008 passed**, in 23 minutes; 1.77 s |
-| Before it | `--production`, two clusters on three busy cores | After 437: a stall of 2.008 s. Its logs were not kept. The build lacked the second fix of faults-1 |
+| 0933be5a | `--production`, two clusters on three busy cores | After 437: a stall of 2.008 s. Its logs were not kept. The build lacked the second fix of faults-1 |
+| 091aad1d | The same | After about 470: **a leader whose verification met a damaged page reported a digest of zeros**, which looked like a divergence. Fixed |
+| e9ad9d37 | `--production` with five and with three nodes; `--max-log-mib 8` | **384 and 302 passed.** The third run had done 564 without a failure when its machine was returned |
 
 Each run sends transactions to both kinds of database. The timeout of the final checks did not recur; the harness now saves its stacks in that case. The archive's verification, our guess, takes 0.6 s for 400 MB.
 
 The reproducers of a slow source (2.0 s against 2.1), of repeated restarts and of a page that is damaged everywhere pass.
 
+## The targets
+
+| Target | Result |
+|---|---|
+| Full size: 1.5 times the limit, 42 s | **Met:** 21 to 34 s in 23 single wipes of about 25.5 GB on quiet hosts; 0.9 to 1.1 times the limit where that was measured. Hosts with a slower link or disk took up to 93 s |
+| Standard size: 4 s | **At the boundary:** medians of 3.5 to 4.1 s, and at worst 5.1. The spread sets that time; without it, 2.7 s at most |
+| p99: 1.25 times | **Missed at the standard size**, at 1.4 to 1.9 times. At the full size, 1.1 to 1.35 with the data in memory, and up to 1.9 / 2.3 without. A missing voter alone costs 1.3 to 1.4 times. After the promotion it is met, except for writes with little memory |
+| A slow source: 1.5 times | **Met or at the boundary:** 1.51 and 1.39 times, and about 1.25 with the final pacer |
+| A restart repeats nothing | **Met**, apart from the verification of the stored pages and the last second |
+| Restore: twice the limit | [Missed](restore.md#remaining-work), at 4.1 times |
+
 ## Remaining work, in order
 
-1. 1,000 replacements in one passing run of the fault harness, and the cause of the stalls above.
-2. The pacer halves the rate for latency that has another cause, as with the slow member above. Its test of three steps is defeated by noise. Let it compare longer paced and unpaced
-   periods, or take new thresholds when a member becomes slow.
-3. The full size on hosts that hold the rated load, with the link measured before each wipe. Repeat the capped disk to its end, and wipe two nodes at once there.
-4. [Restore](restore.md#remaining-work) at the full size.
-5. An old image that the log still covers is replayed at full speed. At the standard size that made 4,600 to 7,000 reads and 700 to 1,250 writes slow, more than a spread transfer does.
-6. Compile the busy statements before clients arrive. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting;
-   with `--memory-mib 448` and 358 MiB of data, the receiver's peak was 109 MiB, and a source's rose by 5.
+1. Run the final pacer on five healthy machines, and 1,000 replacements on the release's build. Six clusters on 8 cores need 14 minutes, and five in production 23.
+2. Try two writers with steps of 128 KiB for a spread transfer, on a quiet host. The constants are `importWriterCount` and `importStepBytes`.
+3. The pacer sees the mean latency at the leader, and so not the reads that sources serve themselves.
+4. Two connections to each source, where one connection cannot fill the link and the disk has room.
+5. Repeat the disks of 125 MiB/s to the end.
+6. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting. No run has exceeded `--memory-mib`.
+
+Compiling the busy statements before clients arrive was not built: the p99 after a promotion shows no need for it.

@@ -1,6 +1,6 @@
 # A restore streams through the log
 
-Status: in progress
+Status: current
 
 ## Problem
 
@@ -89,3 +89,6 @@ A leader that was killed in the middle cost 3 s, and the restore finished on its
 3. A restore from the archive that streams while it rebuilds the state. That takes a fifth of its time.
 
 Of a foreign file, one table is still checked on one thread. Through a follower, the steps are still JSON.
+
+The run of 128 s forced the bundles on; the rule of 80% has not been timed. The test clusters have loopback addresses, so only unit tests cover the bundles and the compressed upload there.
+Both were tried on real processes with other addresses, with killed leaders, the archive and the change feed.
