@@ -1,6 +1,6 @@
 # The catalog, schema changes and the engine of PostgreSQL databases
 
-Status: in progress
+Status: current
 
 ## Design
 
@@ -17,6 +17,7 @@ Status: in progress
 | `pg_catalog` | Go functions with PostgreSQL's OIDs and columns, also for the views | Views in SQL would print every definition before filtering |
 | Where is a domain checked? | In a cast, which runs the checks as a nested query | A `CHECK` in each table would miss casts, arguments and variables |
 | Does the blocking timeout stop a table rewrite? | Only if the session sets it. The lock delays just the writes to its tables, and other schema changes | With the default of 1 s, no rewrite of a large table finishes under a steady trickle of writes |
+| Which rowid does a row of an uncommitted table get? | SQLite's own choice | The allocator knows tables by name, and the new tables of two open transactions share one. The second got rowid 2, its repetition under another name rowid 1, and its commit 40001 |
 | `EXPLAIN` | SQLite's plan with the catalog's names, and no time | A transaction repeats its statements and compares their rows, so a time would fail its commit |
 
 ## Catalog queries with 2,000 tables
@@ -57,12 +58,16 @@ Inserts into a table of 2.1 million rows stalled for 2.1 s during `VALIDATE CONS
 Writes already obey a constraint that is `NOT VALID`, so one scan of any later version proves it. The statement now runs in an interactive transaction without a
 lock, and its repeated runs reuse the result. The longest stall is 16 ms. A first version also recorded the run against the recorder, which reads no rows, as a proof.
 
+## The main job beside the database `quorate`
+
+The target is a gap of at most 5%. On a 32-core node whose host stole 2 to 11 cores, the p99 was unusable, and four alternating pairs at saturation gave 154/155,
+150/171, 206/220 and 222/170 thousand requests a second (PostgreSQL database first). With only writes, three pairs showed a gap of 10 to 16%, and the writer took
+29.8 against 24.9 µs for each: 1.0 more for `nextval`, 0.85 for parsing parameters, 0.7 for binding casts, 0.6 for a cache miss on the parameters' types, and about
+0.5 because an explicit rowid needs a search. Integer parameters are now decoded before the writer, casts are bound once, and `nextval` allocates less.
+
 ## Other measurements
 
-- `BenchmarkPointStatements` on three cores, beside the database `quorate`: an update takes 3.8 against 3.4 µs, and an insert 2.9 against 2.1 µs. In the main job,
-  `Session.Run` is 29% against 27% of the leader's profile, and 20% against 16% with only writes. Five alternating closed-loop runs of 8 s, with three nodes
-  and the generator on three cores of a busy machine and 50,000 shipments, gave a median of 20,400 requests a second (18,425 to 21,424) against 21,144 (18,100 to 24,459).
-  That spread cannot confirm the target of 5%: repeat `quorate bench --database postgres` on a quiet host.
+- `BenchmarkPointStatements` on three cores, beside the database `quorate`: an update takes 3.8 against 3.4 µs, and an insert 2.9 against 2.1 µs.
 - `pgbench -i -s 10` on one node takes 10.5 s. `COPY` costs 2.3 µs a row, but runs in the transaction, then on the writer until that gives up, and then as a job.
   Turning the primary key into the rowid takes 3.5 s, of which 2 s is an abandoned attempt on an idle writer.
 - pgbench's TPC-B script on three nodes that share three cores with it, through a follower, 8 clients, scale 5: 535 to 612 transactions a second. With the leader
@@ -75,8 +80,7 @@ lock, and its repeated runs reuse the result. The longest stall is 16 ms. A firs
 
 ## Remaining work, in order
 
-1. Columns of composite types. Then `NOT ENFORCED`, `ALTER DATABASE` and
-   `ALTER ROLE` with `SET`, `CREATE COLLATION`, deferring an immediate foreign key, a domain over a domain, and policies of row-level security.
+1. What [real schemas](postgres-real-schemas.md#remaining) lack. Then `NOT ENFORCED`, `CREATE COLLATION`, a domain over a domain, and policies of row-level security.
 2. A schema change takes time in proportion to the number of objects: it scans `sqlite_schema` and copies the catalog's maps.
 3. A rewrite of a large table is a long write. `COPY` refuses `WHERE`, `DEFAULT` and `ON_ERROR`.
 4. Two transactions that define objects in one database conflict if their results show OIDs.
