@@ -167,7 +167,7 @@ func (t *Table) takeIfFreeLocked(owner *Owner, key Key, mode Mode, grant *Grant)
 	case held.holder == owner:
 		if held.isRevocable && !mode.isRevocable() { // The exclusive lock belongs to this request.
 			held.isRevocable, held.keyIndex = false, owner.firstRequestedIndex
-			owner.keys = append(owner.keys, key)
+			owner.setKeys(append(owner.keys, key))
 		}
 		grant.OutdatedSequence = max(grant.OutdatedSequence, held.outdatedSequence)
 		return true, nil

@@ -49,7 +49,7 @@ func (t *Table) tryToAddCompactLock(owner *Owner, key Key, mode Mode) (isAdded b
 	owner.compact.lockCount++
 	owner.compact.outdatedSequence = max(owner.compact.outdatedSequence, t.changes.getOutdatedSequence(key, mode))
 	c.locks[key] = compactLock{keyIndex: int32(len(owner.keys)), ownerIndex: owner.compact.ownerIndex, isShared: mode == ModeShared}
-	owner.keys = append(owner.keys, key)
+	owner.setKeys(append(owner.keys, key))
 	return true, nil
 }
 

@@ -85,16 +85,17 @@ func (t *Table) grantLocked(l *lock, owner *Owner, mode Mode) {
 	l.grantTime = time.Now()
 	switch {
 	case len(l.sharers) > 0 && l.sharedMode != mode:
-		owner.keys, owner.upgrades = append(owner.keys, l.key), append(owner.upgrades, upgrade{len(owner.keys), l.sharedMode})
+		owner.upgrades = append(owner.upgrades, upgrade{len(owner.keys), l.sharedMode})
+		owner.setKeys(append(owner.keys, l.key))
 		l.holder, l.sharers, l.keyIndex = owner, nil, -1
 		l.outdatedSequence = t.changes.getOutdatedSequence(l.key, ModeExclusive)
 	case mode.isShared():
 		l.sharers, l.sharedMode = append(l.sharers, owner), mode
-		owner.keys = append(owner.keys, l.key)
+		owner.setKeys(append(owner.keys, l.key))
 	default:
 		l.holder, l.isRevocable, l.keyIndex = owner, mode.isRevocable(), int32(len(owner.keys))
 		l.outdatedSequence = t.changes.getOutdatedSequence(l.key, mode)
-		owner.keys = append(owner.keys, l.key)
+		owner.setKeys(append(owner.keys, l.key))
 	}
 }
 

@@ -6,11 +6,11 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/memory"
+	"quorate/internal/platform/scheduler"
 	"quorate/internal/query"
 )
 
@@ -67,6 +67,13 @@ type Owner struct {
 	hasYieldedLock bool
 	// priorityDelay is how long the running request has waited for a priority. It counts towards its first wait for a lock.
 	priorityDelay time.Duration
+	// keyCount is len(keys), for use without the mutex.
+	keyCount atomic.Int64
+}
+
+func (o *Owner) setKeys(keys []Key) {
+	o.keys = keys
+	o.keyCount.Store(int64(len(keys)))
 }
 
 func (o *Owner) getMaxLockCount() int { return max(o.MaxLockCount, MaxOwnerLockCount) }
@@ -84,7 +91,7 @@ type Table struct {
 
 	tracksValues atomic.Bool
 
-	mutex      sync.Mutex
+	mutex      scheduler.Mutex // Every statement acquires it several times.
 	locks      map[Key]*lock
 	compact    compactLocks
 	priorities []*priority
@@ -98,7 +105,7 @@ type Table struct {
 
 // NewTable returns a Table whose requests wait for at most timeout for each holder. Its locks count against budget.
 func NewTable(timeout time.Duration, budget *memory.Budget) *Table {
-	return &Table{timeout: timeout, budget: budget, locks: map[Key]*lock{}, contention: contention{startTimes: map[*waiter]time.Time{}}}
+	return &Table{timeout: timeout, budget: budget, mutex: scheduler.NewMutex(), locks: map[Key]*lock{}, contention: contention{startTimes: map[*waiter]time.Time{}}}
 }
 
 // GetTimeout returns how long a request of owner waits for one holder.
@@ -125,7 +132,8 @@ func (t *Table) Release(owner *Owner, outdatedSequence uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.releaseLocked(owner, 0, outdatedSequence)
-	owner.keys, owner.upgrades = nil, nil
+	owner.setKeys(nil)
+	owner.upgrades = nil
 }
 
 // CountWaiters returns the number of requests that wait for a holder. It visits every lock.
@@ -139,11 +147,7 @@ func (t *Table) CountWaiters() (count int) {
 }
 
 // CountGrants returns an argument for ReleaseLaterGrants.
-func (t *Table) CountGrants(owner *Owner) int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(owner.keys)
-}
+func (t *Table) CountGrants(owner *Owner) int { return int(owner.keyCount.Load()) }
 
 // ReleaseLaterGrants releases the locks that owner has received since CountGrants. A lock that it has upgraded since is shared again.
 func (t *Table) ReleaseLaterGrants(owner *Owner, grantCount int) {
@@ -158,7 +162,7 @@ func (t *Table) ReleaseLaterGrants(owner *Owner, grantCount int) {
 		owner.keys[undone.keyIndex], owner.upgrades = noKey, owner.upgrades[:last]
 	}
 	t.releaseLocked(owner, grantCount, 0)
-	owner.keys = owner.keys[:grantCount]
+	owner.setKeys(owner.keys[:grantCount])
 }
 
 // ReleaseUnusedGrants releases those of keys that owner has locked exclusively since CountGrants. It must not have changed their rows.
