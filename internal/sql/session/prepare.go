@@ -38,6 +38,7 @@ func (s *Session) prepare(script *sqlite.Script, source *query.Statement, offset
 	if statement != nil {
 		return statement, nil
 	}
+	shouldCache = shouldCache || len(source.Parameters) > 0 && s.cachesFirstUse(text)
 	statement, err := s.compile(script, source, offset, shouldCache)
 	if statement != nil && shouldCache && statement.traits&TraitStateful == 0 {
 		s.cache.add(text, statement, s.getMaxCacheCost())

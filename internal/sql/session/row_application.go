@@ -184,7 +184,7 @@ func (s *Session) prepareApplication(key string) (*preparedStatement, error) {
 		return statement, nil
 	}
 	statement, err := s.compileUncached(strings.Clone(key[len(appliedStatementPrefix):]))
-	if err == nil && shouldCache {
+	if err == nil && (shouldCache || s.cachesFirstUse(key)) {
 		s.cache.add(key, statement, s.getMaxCacheCost())
 	}
 	return statement, err

@@ -15,7 +15,8 @@ const (
 	baseCacheCost, cacheCostPerTable = 256 << 10, 2 << 10
 	maxCacheCost                     = 8 << 20
 	// bytesPerCacheCost converts a cost to an estimate of SQLite's memory.
-	bytesPerCacheCost = 4
+	bytesPerCacheCost     = 4
+	missedHashBucketCount = 256
 )
 
 // statementCache maps SQL text to its first statement. It admits a text the second time that it
@@ -26,7 +27,7 @@ type statementCache struct {
 	queue []string
 	// cost includes the translations that Session.getVariant has added to the statements.
 	cost         int
-	missedHashes [256][4]uint32
+	missedHashes [missedHashBucketCount][4]uint32
 }
 
 func (s *Session) getMaxCacheCost() int {
@@ -37,6 +38,12 @@ func (s *Session) getMaxCacheCost() int {
 func (s *Session) EstimateSchemaBytes() int {
 	const bytesPerTable = 2 << 10
 	return bytesPerTable*s.CountTables() + bytesPerCacheCost*max(s.cache.cost-baseCacheCost, 0)
+}
+
+// cachesFirstUse reports whether text, which must have parameters, enters the cache at its first miss. The texts of a
+// large schema outnumber missedHashes, so few would be recognized at the second.
+func (s *Session) cachesFirstUse(text string) bool {
+	return len(text) <= maxCachedTextBytes && s.CountTables() > missedHashBucketCount
 }
 
 // find returns the cached statement of text, or else whether to add it.
