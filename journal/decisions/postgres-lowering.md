@@ -75,7 +75,6 @@ the analyzer and the lowering take 16%, 11% and 11%, SQLite's compiler 16%, and 
 
 - The choice of a temporary index rests on SQLite's estimates. Statistics from a nearly empty table can still make a join quadratic.
 - The rows between steps are one value of at most 64 MiB. A temporary table would lift that.
-- `DISTINCT ON` and `EXCEPT ALL` use `row_number()`, and take 11 to 14 times PostgreSQL's time.
 - The notices of a statement that fails outside of a transaction block are lost.
 - `docs/postgres-queries.md` lists the refusals. [The query rewrites](postgres-rewrites.md) and [the regression files](postgres-regression.md) continue this entry.
 

@@ -46,12 +46,6 @@ Another engineer found it, and the generators did not. It is fixed and has a dif
 
 ## Remaining
 
-| Query | Multiple |
-|---|---|
-| A join on an indexed key with few values, and on a second key without an index | Quadratic |
-| `DISTINCT ON ... LIMIT`, which reads all groups | 416 |
-| An aggregate over a join with a table that a `WITH` query has just written | 290 |
-| A range on one index, a join or an `IN` subquery with `ORDER BY id LIMIT n`; a partial index that competes with an ordered one | 24 to 92 |
-| `EXCEPT ALL`; a self-join on two keys, one an array | 15 to 24 |
-| `CUBE` over a join | About 6, and the timeout in the last pass |
-| Joins without indexes, which the vectorized executor (issue 47) is for | 3 to 8 |
+[The join plans](postgres-join-plans.md) replaced the probe, and fixed the cases that remained here: a partly indexed join key (quadratic),
+`DISTINCT ON ... LIMIT` (416 times), an aggregate after a write in `WITH` (290) and ordered pages (24 to 92). Large joins without indexes
+take 3 to 10 times PostgreSQL's time in SQLite, and now run in [the report executor](report-executor.md) unless they write.

@@ -7,6 +7,8 @@
 //   - It turns EXISTS into IN, or IN into EXISTS, so that the more selective side is read first.
 //   - It removes the partial indexes that a query cannot use from Source.Indexes.
 //
+// FlattenSubqueries precedes Rewrite. CorrelateGroupedJoins and SimplifyKeys follow it, only for SQLite.
+//
 // A guard is a condition on only constants and parameters, such as $1 IS NULL, whose value decides which plan is good.
 // A statement has one plan for any values, and one for each combination of the values of its guards.
 package optimize
