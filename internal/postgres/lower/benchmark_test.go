@@ -18,6 +18,7 @@ const shipmentCount = 20_000
 var freightSchema = []string{
 	"CREATE TABLE shipments (id INTEGER PRIMARY KEY, customer_id BIGINT NOT NULL, status INTEGER NOT NULL, origin TEXT NOT NULL, updated_at BIGINT NOT NULL)",
 	"CREATE INDEX shipments_by_customer ON shipments (customer_id, id)",
+	"CREATE INDEX shipments_by_origin ON shipments (origin)",
 	"CREATE TABLE events (shipment_id BIGINT NOT NULL, status INTEGER NOT NULL, location TEXT NOT NULL)",
 	"INSERT INTO shipments WITH RECURSIVE s (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < " + strconv.Itoa(shipmentCount) + ") SELECT i, i / 4, 0, 'Hamburg', 0 FROM s",
 }
@@ -26,6 +27,7 @@ var freightSchema = []string{
 var pointStatements = []struct{ name, sql string }{
 	{"read", "SELECT * FROM shipments WHERE id = $1"},
 	{"list", "SELECT id, status, origin FROM shipments WHERE customer_id = $1 / 4 ORDER BY id DESC LIMIT 10"},
+	{"probed", "SELECT id, status FROM shipments WHERE customer_id = $1 / 4 AND origin = 'Hamburg'"},
 	{"join", "SELECT s.id, o.origin, count(*) FROM shipments s JOIN shipments o ON o.customer_id = s.customer_id WHERE s.id = $1 AND o.status IN (0, 1) GROUP BY 1, 2 ORDER BY 3 DESC"},
 	{"update", "UPDATE shipments SET status = status + 1, updated_at = 1700000000000 WHERE id = $1"},
 	{"insert", "INSERT INTO events (shipment_id, status, location) VALUES ($1, 3, 'Rotterdam')"},

@@ -92,8 +92,8 @@ SELECT DISTINCT ON (a.id) * FROM a JOIN b ON b.a_id = a.id ORDER BY a.id, b.k LI
 SELECT a.id, s.n FROM a LEFT JOIN (SELECT a_id, count(*) AS n FROM b GROUP BY 1) s ON s.a_id = a.id ORDER BY a.id LIMIT 3;
 WITH u AS (UPDATE b SET k = 3 WHERE id = 9 RETURNING a_id) SELECT count(*) FROM b JOIN u USING (a_id);
 SELECT id FROM (SELECT jobs.*, a.k + 1 FROM jobs JOIN a USING (id) WHERE state = 'done') s ORDER BY queued LIMIT 3;
-SELECT count(*) FROM early_events;
-SELECT count(*) FROM events WHERE day BETWEEN 20 AND 30;
+SELECT count(*) FROM early_visits;
+SELECT count(*) FROM visits WHERE day BETWEEN 20 AND 30;
 SELECT find_job(NULL);
 SELECT DISTINCT ON (a_id) * FROM b ORDER BY a_id, k DESC LIMIT 3;
 SELECT DISTINCT ON (queued) * FROM jobs WHERE state = 'done' ORDER BY queued DESC, priority LIMIT 3;

@@ -22,10 +22,10 @@ CREATE TABLE jobs (id integer PRIMARY KEY, state text, priority integer, queued 
 INSERT INTO jobs SELECT g, CASE WHEN g < 5 THEN 'failed' ELSE 'done' END, g % 7, -g FROM generate_series(1, 2000) g;
 CREATE INDEX ON jobs (state, priority);
 CREATE INDEX ON jobs (queued);
-CREATE TABLE events (id integer, day integer, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
-CREATE TABLE early_events PARTITION OF events FOR VALUES FROM (0) TO (9);
-CREATE TABLE late_events PARTITION OF events DEFAULT;
-INSERT INTO events SELECT g, g FROM generate_series(1, 2000) g;
+CREATE TABLE visits (id integer, day integer, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE early_visits PARTITION OF visits FOR VALUES FROM (0) TO (9);
+CREATE TABLE late_visits PARTITION OF visits DEFAULT;
+INSERT INTO visits SELECT g, g FROM generate_series(1, 2000) g;
 CREATE FUNCTION find_job(integer) RETURNS integer LANGUAGE plpgsql AS
   'BEGIN RETURN (SELECT id FROM jobs WHERE state = ''done'' AND ($1 IS NULL OR queued < $1) ORDER BY id DESC LIMIT 1); END';
 CREATE TABLE flagged (id integer PRIMARY KEY, flag integer, seen integer);
