@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/postgres/builtin"
 	"quorate/internal/postgres/ir"
+	"quorate/internal/postgres/overload"
 	"quorate/internal/postgres/types"
 )
 
@@ -37,7 +38,9 @@ func renderJSONFields(r *renderer, call *ir.Call, object string) (values []strin
 		}
 		arguments := []string{object, quoteString(field.Name), formatOID(field.Type.GetBase().OID), strconv.Itoa(int(field.Modifier))}
 		argumentTypes := []*types.Type{getJSONArgument(call).GetType().Type, types.Text, types.ObjectID, types.Int4}
-		if base != "" {
+		if base != "" && overload.IsRecord(field.Type) { // Its own missing members would have to come from the base too.
+			refuseFeature(`%s with a record that is not null, and whose field "%s" is a record,`, call.Function.Name, field.Name)
+		} else if base != "" {
 			arguments, argumentTypes = append(arguments, formatField(base, index)), append(argumentTypes, field.Type)
 		}
 		value := builtin.GetJSONField.FormatCall(arguments, argumentTypes)

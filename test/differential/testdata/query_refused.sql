@@ -15,3 +15,8 @@ SELECT nextval('numbers') > ALL (SELECT id FROM items);
 SELECT * FROM (SELECT * FROM all_items, parts) s FOR UPDATE;
 -- refused
 SELECT (SELECT 1 FROM parts WHERE item_id = id FOR UPDATE) FROM items;
+CREATE TYPE place AS (port text, berth integer);
+CREATE TYPE leg AS (origin place);
+-- refused
+SELECT origin FROM jsonb_populate_record(ROW(ROW('a', 3))::leg, '{"origin": {"port": "b"}}');
+SELECT (origin).port FROM jsonb_populate_record(NULL::leg, '{"origin": {"port": "b"}}');
