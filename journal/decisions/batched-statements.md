@@ -38,5 +38,5 @@ In a PostgreSQL database the bounds are conditions on `ctid`, which is the rowid
 
 ## Pacing
 
-A step no longer waits for its commit. Up to three are uncommitted, and the job takes three quarters of the time that the writer was idle or ran the job.
+A step no longer waits for its commit. Up to eight are uncommitted, and the job takes three quarters of the time that the writer was idle or ran the job.
 The figures are in [retention.md](retention.md).

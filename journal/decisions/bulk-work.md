@@ -79,7 +79,38 @@ Profiles of 10 million rows of `charges` (930 MB of CSV), with three nodes and t
 | `.import`, in the shell | 6.6 µs a row, so the client is the limit: 200,000 rows/s, and 86,000 for a typed table |
 | Rows that SQLite inserts | 190,000 rows/s |
 
-[Performance](../../docs/performance.md) has the comparison with PostgreSQL.
+psql loaded 10 million rows over one connection, into three nodes and into PostgreSQL 18 with two standbys, one of them synchronous. The servers and psql
+shared six cores of an otherwise idle machine. Each system ran twice, in turn, before the conversion of text was made faster.
+
+| Statement | PostgreSQL | Quorate | Speed ratio |
+|---|---|---|---|
+| `COPY` into an empty table with a primary key | 25.3–26.3 s | 5.6–6.0 s | 4.5 |
+| `COPY` without the key | 12.4–13.3 s | 6.4–6.9 s | 1.9 |
+| `ADD PRIMARY KEY` afterwards | 2.3 s | 1.6–2.0 s | 1.3 |
+| `CREATE INDEX` on an integer | 3.4–3.5 s | 2.7 s | 1.3 |
+| `CREATE INDEX` on a text | 7.8–8.5 s | 7.3 s | 1.1 |
+
+Afterwards, 5 million rows without the key took 5.3, 3.4 and 2.7 s, and in PostgreSQL 11.9, 10.6 and 10.9 s. That was another machine, on which PostgreSQL
+took 1.7 times as long for each row, so the higher ratio is not all due to the change.
+
+## The full size under churn
+
+Five 8-core machines held 65 million shipments (24 GiB, loaded in 245 s) and served the rated load, which updates the indexed column 5,600 times a second.
+Another table was offered 5,000 rows a second and expired them. Nodes were killed and replaced one after another. **The build finished in neither run**
+([bulk-5](../bugs/bulk-5.md)). No request of the main job failed. The table has its p99 of 10 s periods in ms, as median (maximum).
+
+| Run | Beside the main job and churn | Reads | Writes |
+|---|---|---|---|
+| 5c99c6b9 | Nothing | 27 (125) | 67 (174) |
+| | Expiry, scan and storing: 190 s, two leaders killed | 28 (1,065) | 87 (1,147) |
+| | Expiry and catch-up, unfinished after 150 s | 33 (311) | 101 (401) |
+| e5367ffe | Expiry, scan and the cleanup of a canceled build: 115 s | 45 (77) | 130 (190) |
+| | Expiry, the rest of the scan, storing and catch-up to 99%: 80 s, on the next two leaders | 34 (43) | 50 (82) |
+| | Expiry and catch-up on a fourth leader, unfinished after 46 s | 42 (260) | 169 (397) |
+
+The first run's maxima followed a killed leader, while a host took 1.1 cores. In that run the build also started again when its client's node was killed.
+The second run has the rewritten catch-up, and kept its progress in that case. It has no period without the jobs, so its ratios are uncertain,
+and it ended before the comparison of the replicas. In it, 13% of the other table's inserts timed out in the client's pool.
 
 ## Review
 

@@ -33,7 +33,8 @@ A batch that fails is divided until it has found the row, which is then skipped 
 
 Three nodes and the `stress` driver had 8 logical processors each of a quiet 32-core AMD EPYC. The table had 2 million rows and three indexes, two of them random,
 and took 8,000 inserts a second on 200 connections. Each cell has three runs of 6 s; a loop's rate counts whole chunks. No insert failed.
-The target is 40,000 rows/s at 1.5 times the inserts' p99 of the same run, and misses are bold.
+The target is 40,000 rows/s at 1.5 times the inserts' p99 of the same run, and misses are bold. The table predates the shorter steps below and the
+[merge in place](row-merge.md), and has not been repeated since.
 
 | Method | Deleted rows/s | Inserts' p99, ms |
 |---|---|---|
@@ -48,11 +49,25 @@ The freight mix ran at the rated load on five nodes with 1.1 GB, for 54 s with t
 from another table, the p99 was 0.59 ms for reads and 3.49 ms for writes; without it, 0.60 and 3.90 ms. That is one run each.
 
 On two nodes of a shared machine, 2,000 rows a second were inserted into a PostgreSQL database and expired after 120 s. From minute 5 to 48, the database stayed at 58 to 59 MiB,
-and a node's directory between 137 and 242 MiB.
+and a node's directory between 137 and 242 MiB. In the database `quorate` on three nodes, with three indexes, it was 56 to 58 MiB and 130 to 252 MiB from minute 2 to 53.
 
-A deleted row takes the writer about 10 µs, and 16 µs in a PostgreSQL database. A chunk of 1,000 rows therefore stays on the writer, and one of 10,000 becomes a long write.
+At the [full size](bulk-work.md#the-full-size-under-churn), the expiry deleted 1,500 to 3,000 of 5,000 rows a second on a saturated leader, and fell 700,000 rows behind.
+A backlog of more than one round now takes a fifth of the writer however busy it is. It still reached 270,000 ([bulk-6](../bugs/bulk-6.md)).
+
+Shorter steps, in the least disturbed run on a busy host, with 4 s for each case. Without deletions the p99 was 3.3 to 3.5 ms.
+
+| Step | Uncommitted steps | Deleted rows/s | Inserts' p99, ms |
+|---|---|---|---|
+| 1 ms, at half of the idle time | | 30,500 | 5.6 |
+| 500 µs | 2 | 31,500 | 4.8 |
+| 250 µs | 3 | 24,500 | 4.1 |
+| 250 µs | 6 | 37,700 | 4.5 |
+
+The last row was adopted, with eight uncommitted steps. That combination has not been measured.
+
+A deleted row takes the writer about 10 µs, and 16 µs in a PostgreSQL database. In the first table, a chunk of 1,000 rows therefore stayed on the writer, and one of 10,000 became a long write.
 
 | Tried | Result |
 |---|---|
 | Half of the writer's idle time instead of three quarters | A retention deleted 33,800 rows/s and a batched statement 27,300, at the same p99, in one run |
-| Running a statement as a long write at once if it has recently delayed others for 7 ms | With chunks of 1,000 the inserts' p99 fell from 51 to 27 ms, but the rate from 34,500 to 5,500 rows/s (one run on a shared machine, 1,500 inserts a second). Such a loop would fall behind, so it was dropped |
+| Running a statement as a long write at once if it has recently delayed others for 7 ms | With chunks of 1,000 the inserts' p99 fell from 51 to 27 ms, but the rate from 34,500 to 5,500 rows/s (one run on a shared machine, 1,500 inserts a second). Such a loop would fall behind, so it was dropped at first. It was adopted with the merge in place: from 19,000 rows/s at 524 ms to 9,900 at 19 ms, in one run on a busy host with 9 ms without deletions. Both miss the target |
