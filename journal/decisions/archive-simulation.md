@@ -37,7 +37,7 @@ The order of the stamps now suffices only if a clock was wrong while the archive
 |---|---|---|---|
 | Exact, and nothing is lost | 2,000 | 0 | All |
 | Exact | 2,000 | 0 | 84% |
-| Exact, with two archives | 2,000 | 0 | 85% |
+| Exact, with two archives | 2,000 | 0 | 86% |
 | Up to 2 s wrong | 2,000 | 0 | 79% |
 | 30 h wrong in two of five leaders | 2,000 | 0 | 72% |
 | 40 s or 10 min wrong in half of the leaders | 2,000 | 0 | 51% |

@@ -31,3 +31,6 @@ A model that had written none of them checked each against its requirement, and 
 | The last | `--bootstrap-expect` on loopback addresses, which stays allowed |
 
 It found three bugs in the counters against a restored memory, which [old-images](old-images.md) describes.
+
+Seeds 400000001 to 400100000 of the consensus simulator pass at 1cd1facd, with 405,118 disk losses and 205,612 cold starts. A quarter of them exchange counters. No random seed restores a
+memory, so only the scripts test that detection.
