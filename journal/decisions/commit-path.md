@@ -57,36 +57,37 @@ were not traced.
 ## Read committed against PostgreSQL 18
 
 Three nodes of each system shared 12 threads of a 32-thread AMD EPYC virtual machine, and the driver had 16. Both committed on a majority, in a PostgreSQL database, and neither retried.
-Each figure is the median and range of three consecutive runs, of 8 s for `orders` and otherwise 3 s. The number of connections was not tuned. The host took up to 1.5 cores, so the ranges are wide.
+Each figure is the median and range of three alternating runs, of 4 s for `orders` and otherwise 2 s. `orders` and `read-then-insert` ran at two numbers of connections, and the other loads at one.
 
-| Per s | Quorate | PostgreSQL 18.6 | Ratio | Target |
-|---|---|---|---|---|
-| `orders`, 128 connections | 2,861 (2,742 to 3,060) | 4,155 (3,525 to 4,866) | **0.69** | 3 |
-| `read-then-insert`, 32 | 4,159 (3,923 to 4,185) | 4,540 (4,510 to 4,564) | **0.92** | 1 |
-| `queue`, 32 | 2,240 (2,176 to 2,315) | 2,173 (2,067 to 2,409) | 1.03 | 1 |
-| `report-then-write`, 8 | 2,238 (1,618 to 2,474) | 2,679 (2,367 to 2,701) | **0.84** | 1 |
+| Per s | Quorate | PostgreSQL 18.6 | Ratio | Before [write sets](write-sets.md) | Target |
+|---|---|---|---|---|---|
+| `orders`, 192 connections, the better number for both | 2,343 (2,270 to 2,651) | 2,243 (1,946 to 2,432) | **1.04** | 0.69 | 3 |
+| `read-then-insert`, 256 | 19,414 (19,370 to 20,365) | 12,874 (12,758 to 15,880) | 1.51 | | 1 |
+| `read-then-insert`, 32 | 3,241 (3,080 to 3,396) | 3,669 (3,543 to 3,691) | **0.88** | 0.92 | |
+| `queue`, 32 | 2,250 (2,207 to 2,284) | 2,064 (2,020 to 2,093) | 1.09 | 1.03 | 1 |
+| `report-then-write`, 12 | 2,298 (2,254 to 2,402) | 1,953 (1,628 to 2,146) | 1.18 | 0.84, on 8 | 1 |
 
-In the same setting, serializable `orders` in the database `quorate` had 4,613 (4,523 to 4,873) on 64 connections in runs of 5 s, and 0.5.0 had 4,783 (4,729 to 5,080).
-That is 4% less, with overlapping ranges. It is also 1.6 times the rate at read committed, so the gap between the two paths is the first thing to close.
+The ranges of `orders` overlap, so the two are equal within the noise. Only ratios compare across hosts: PostgreSQL's `orders` had 4,155 per s on the host of the earlier ratios, and about 3,200 on a third.
+Serializable `orders` was 1.6 times as fast as read committed before write sets, and was not measured again.
 
 ### Why three times is out of reach
 
-On another quiet host with the same layout, `orders` had 2,351 to 2,545 per s on 128 connections
-and no more on 384. The leader used 3.8 ms of CPU time for a transaction, and its profile is flat:
+The nodes use 11.1 of the 12 threads, so the limit is CPU time. These shares of the leader precede the change of its mutex, and the followers add about 15%:
 
 | Share of the leader | % |
 |---|---|
-| Running statements | 25 |
-| System calls, of which 13 write to clients and 4 read from them | 19 |
-| Preparing the private copy, of which 5 replay the log | 9 |
-| Reading pages | 6 |
-| Writer | 6 |
-| Suspending the copy | 4 |
-| Messages from peers; locks | 3; 2 |
+| Statements, with their locks | 30 |
+| Sockets | 20 |
+| Writer | 7 to 11 |
+| Scheduler | 8 |
+| Messages from peers, and confirmations | 7 |
+| The rest, such as the protocol and routing | About 25 |
 
-**An estimate of the limit, from profiles on shared cores:** the 27 round trips alone cost 28% of all that PostgreSQL spends on a transaction, so a
-database that did no work would reach 3.6 times its rate. Three times leaves 6% for statements and replication. With one run of each statement
-in SQLite and with replication, the limit is about 1.2 times. Only a cheaper way to use sockets together with compiled access to rows could pass it.
+Transactions of 27 empty statements reach 22,400 to 24,000 per s, about 7 times PostgreSQL's `orders` on that host. So round trips alone do not exclude the target, as an earlier estimate from profiles had claimed.
+But no part dominates: **by these shares, statements that cost nothing would give about 1.4 times PostgreSQL's rate**. Three times needs every part at a third of its cost.
+
+With 4 threads for each node, one run before the change of the mutex had 1,323 per s with the clients at the leader, 1,954 with the clients at the followers, and 1,837 in PostgreSQL.
+In that layout, work that moves to the followers is a gain.
 
 | Option | Result |
 |---|---|
@@ -103,6 +104,9 @@ a p99 of **2.75 ms for reads and 16.0 ms for writes**, against a target of 2 and
 
 A write's median is 4.9 ms: three forwarded statements of 0.3 ms, a forwarded commit of 1.6 ms, and the client's round trips. At p99 the statements take 1.5 ms each and the commit 7.5 ms,
 of which 3.9 ms are on the leader. A read that takes 0.1 ms waits 1.4 ms for its confirmation. The likely cause of the tail is the wait for a thread at each hop; it was not traced.
+
+The only later run, of 36 s, **was overloaded, with a p99 of 479 and 582 ms**; every check passed. PostgreSQL's `orders` had 54% of its earlier rate on that host, so a load of 23.7 threads probably did not fit.
+In three noisy pairs of closed loops on four shared cores, the later build was no slower than the earlier one. In both, up to 0.1% of the requests timed out; the cause was not traced.
 
 ## Validating a read
 
@@ -174,6 +178,9 @@ the database `quorate` still cause a complete load. Loading tables on demand was
 | The same at 3,000 per s on a quiet host, three runs of 8 s: p99 in ms | | 22, 36, 76 |
 | Updates of all tables, against 20; three runs of 5 s | | 77%, 85%, 91% |
 | Transactions on all tables, against 20 | | 83%, 85%, 86% |
+| On four shared cores after 16 s of warm-up, one run: updates; transactions | | 70%; 58% |
 
+The last row is of a later build; the build before write sets had 78% and 61% on the same busy machine. A large schema now caches a statement at its first use,
+which in one run raised the first 24 s from 49% to 67% for updates, and from 49% to 56% for transactions.
 The target of 90% is missed. The likely cause is that 4,000 texts compete for the processor's caches and are compiled by each connection, and a schema change still
 empties each connection's statements and layouts.

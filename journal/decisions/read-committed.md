@@ -56,7 +56,8 @@ These are fixed. **Wrong guess: that a plain insert does not depend on an earlie
 The fault harness checks this level in both kinds of database, and advisory locks (`history.CheckReadCommitted`). It catches the mutations
 `SkipRowLocks`, `SkipStatementValidation`, `SkipReadValidation` and `ShareAdvisoryLocks` in 3 s of load each. A dropped row lock loses no update,
 because the commit compares the old row, so the check also needs the intervals in which committed transactions held their locks. Two clusters
-passed 126 rounds with 62 replacements and about 11,000 commits of each workload. libSQL has no read committed.
+passed 126 rounds with 62 replacements and about 11,000 commits of each workload. With write sets, one passed 97 rounds with 97 replacements and about 6,000 commits of each.
+HTTP and libSQL have no interactive transactions at read committed.
 
 **That harness then found a lost lock.** A leader released the locks of a transaction whose node was cut off, and others changed the row. After the next
 election the transaction resumed, because the new leader had seen no change of that row. A written row would have failed its hash, but a locked one has none.
