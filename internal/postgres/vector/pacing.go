@@ -14,7 +14,6 @@ import (
 // Workers use every processor of a node that is otherwise idle, and a part of them while it serves other requests.
 // journal/decisions/report-executor.md has the latencies with other values.
 const (
-	busyProcessorDivisor = 4
 	// A worker offers its processor to others after busyYieldInterval or idleYieldInterval.
 	busyYieldInterval, idleYieldInterval = 100 * time.Microsecond, 400 * time.Microsecond
 	// permitInterval is how long a worker keeps its permit.
@@ -23,11 +22,16 @@ const (
 	activityPeriod, minActiveCount = 2 * time.Millisecond, 16
 )
 
+// countBusyWorkers returns a quarter of up to 16 processors, and an eighth of 32 or more.
+func countBusyWorkers(processorCount int) int {
+	return max(min(processorCount/4, 4), processorCount/8, 1)
+}
+
 // permitPools holds a semaphore for the workers of all queries on an idle node, and one for a busy node. Waiting
 // workers get a permit in turn.
 var permitPools = sync.OnceValue(func() map[bool]chan struct{} {
 	count := scheduler.GetProcessorCount()
-	return map[bool]chan struct{}{false: make(chan struct{}, count), true: make(chan struct{}, max(count/busyProcessorDivisor, 1))}
+	return map[bool]chan struct{}{false: make(chan struct{}, count), true: make(chan struct{}, countBusyWorkers(count))}
 })
 
 // activity is sampled by the workers.
