@@ -112,6 +112,9 @@ The first run's maxima followed a killed leader, while a host took 1.1 cores. In
 The second run has the rewritten catch-up, and kept its progress in that case. It has no period without the jobs, so its ratios are uncertain,
 and it ended before the comparison of the replicas. In it, 13% of the other table's inserts timed out in the client's pool.
 
+At half the rated load, an earlier build finished in 215 s while the leader was killed every 20 s, and a checksum of the index equaled the table's.
+The write p99 was 63 to 107 ms before it, and 40, 100 and 377 ms before the first kill.
+
 ## Review
 
 A second model ran 55 cases of `COPY`, 21 with faults and 19 of index builds, and found no wrong result and no damaged file. It found the slow

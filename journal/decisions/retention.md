@@ -49,7 +49,7 @@ The freight mix ran at the rated load on five nodes with 1.1 GB, for 54 s with t
 from another table, the p99 was 0.59 ms for reads and 3.49 ms for writes; without it, 0.60 and 3.90 ms. That is one run each.
 
 On two nodes of a shared machine, 2,000 rows a second were inserted into a PostgreSQL database and expired after 120 s. From minute 5 to 48, the database stayed at 58 to 59 MiB,
-and a node's directory between 137 and 242 MiB. In the database `quorate` on three nodes, with three indexes, it was 56 to 58 MiB and 130 to 252 MiB from minute 2 to 53.
+and a node's directory between 137 and 242 MiB. In the database `quorate` on three nodes, with three indexes, it was 56 to 59 MiB and 130 to 252 MiB from minute 2 to 60.
 
 At the [full size](bulk-work.md#the-full-size-under-churn), the expiry deleted 1,500 to 3,000 of 5,000 rows a second on a saturated leader, and fell 700,000 rows behind.
 A backlog of more than one round now takes a fifth of the writer however busy it is. It still reached 270,000 ([bulk-6](../bugs/bulk-6.md)).
