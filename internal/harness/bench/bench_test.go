@@ -55,8 +55,8 @@ func TestChurnInjectsEachFaultAndLosesNothing(t *testing.T) {
 	result.WriteText(&text)
 	_, summary, _ := strings.Cut(text.String(), "Summary")
 	for _, label := range []string{"terminate follower", "kill leader", "silence follower"} {
-		if !strings.Contains(summary, label) || len(summary) > 1500 {
-			t.Errorf("the summary lacks %q or exceeds 1,500 bytes:%s", label, summary)
+		if !strings.Contains(summary, label) || len(summary) > 2000 {
+			t.Errorf("the summary lacks %q or exceeds 2,000 bytes:%s", label, summary)
 		}
 	}
 	var image struct {

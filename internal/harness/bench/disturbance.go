@@ -63,7 +63,9 @@ func (m Measurement) writeImpacts(output io.Writer) {
 		return
 	}
 	writeTimelines(output, m.Trials)
-	fmt.Fprintln(output, "  median/worst stall, last delay of the target's and of other clients, reconnection:")
+	fmt.Fprintln(output, "  median/worst gap between writes, and ms until the node's clients and others were served normally:")
+	table := newTable(output)
+	fmt.Fprintln(table, "  fault (count)\tgap\tits clients\tothers\treconnected")
 	for _, label := range slices.Sorted(maps.Keys(groups)) {
 		var columns [4][]float64
 		for _, impact := range groups[label] {
@@ -72,10 +74,11 @@ func (m Measurement) writeImpacts(output io.Writer) {
 				columns[index] = append(columns[index], value)
 			}
 		}
-		fmt.Fprintf(output, "    %s (%d):", label, len(groups[label]))
+		fmt.Fprintf(table, "  %s (%d)", label, len(groups[label]))
 		for _, values := range columns {
-			fmt.Fprintf(output, " %.0f/%.0f", getMedian(values), slices.Max(values))
+			fmt.Fprintf(table, "\t%.0f/%.0f", getMedian(values), slices.Max(values))
 		}
-		fmt.Fprintln(output)
+		fmt.Fprintln(table)
 	}
+	table.Flush()
 }

@@ -8,8 +8,8 @@ import (
 	"quorate/internal/harness/workload/generator"
 )
 
-// maximumSummaryBytes leaves room for the checks and the verdict within 1,500 characters.
-const maximumSummaryBytes = 1040
+// maximumSummaryBytes leaves room for the checks and the verdict within 2,000 characters, which fill one screen.
+const maximumSummaryBytes = 1600
 
 // writeSummary prints the main figures of each measurement, or one line for each if those exceed
 // maximumSummaryBytes.
@@ -20,7 +20,7 @@ func (r Result) writeSummary(output io.Writer) {
 		fmt.Fprintf(&brief, "%s: %.0f/s; p99 read %.2f, write %.2f; %d failed; %.1f cores stolen\n",
 			m.Case, m.Throughput, m.Reads.P99, m.Writes.P99, m.FailureCount, m.Resources.StolenCores)
 	}
-	fmt.Fprintf(output, "\nSummary (latencies in ms): %s, %s schema, %d shipments, seed %d", r.System, r.Schema, r.ShipmentCount, r.Seed)
+	fmt.Fprintf(output, "\nSummary (times in ms): %s, %s schema, %d shipments, seed %d", r.System, r.Schema, r.ShipmentCount, r.Seed)
 	if r.DatabaseBytes > 0 {
 		fmt.Fprintf(output, ", %.0f MB", float64(r.DatabaseBytes)/megabyte)
 	}
@@ -32,13 +32,15 @@ func (r Result) writeSummary(output io.Writer) {
 }
 
 func (m Measurement) writeSummary(output io.Writer) {
-	fmt.Fprintf(output, "%s: %.0f/s; %d failed; stall %.0f; %d elections; %.1f cores stolen\n",
-		m.Case, m.Throughput, m.FailureCount, m.WriteStall, m.Resources.TermCount, m.Resources.StolenCores)
-	fmt.Fprintf(output, "  p50/p99/p99.9/worst 10 s p99:%s%s\n",
-		formatPercentiles("read", m.Reads, m.WorstReadP99), formatPercentiles("write", m.Writes, m.WorstWriteP99))
+	fmt.Fprintf(output, "%s:\n  served %.0f/s; %d failed; %d elections; longest gap between writes %.0f\n",
+		m.Case.describeLoad(), m.Throughput, m.FailureCount, m.Resources.TermCount, m.WriteStall)
+	writePercentiles(output, "reads: ", m.Reads, m.WorstReadP99)
+	writePercentiles(output, "writes:", m.Writes, m.WorstWriteP99)
+	fmt.Fprintf(output, "  noise: the host stole %.1f cores", m.Resources.StolenCores)
 	if m.Case.Rate > 0 {
-		fmt.Fprintf(output, "  generator lag p99 %.3f\n", m.SchedulingLag.P99)
+		fmt.Fprintf(output, "; the generator was %.3f late at p99", m.SchedulingLag.P99)
 	}
+	fmt.Fprintln(output)
 	m.writeConflicts(output)
 	m.writeNodeCosts(output)
 	writeReplacements(output, m.Replacements)
@@ -49,11 +51,10 @@ func (m Measurement) writeSummary(output io.Writer) {
 	writeTrials(output, m.Trials)
 }
 
-func formatPercentiles(name string, latency generator.Distribution, worstP99 float64) string {
-	if latency.Count == 0 {
-		return ""
+func writePercentiles(output io.Writer, label string, latency generator.Distribution, worstP99 float64) {
+	if latency.Count > 0 {
+		fmt.Fprintf(output, "  %s median %.2f, p99 %.2f, p99.9 %.1f, p99 of the worst 10 s %.1f\n", label, latency.P50, latency.P99, latency.P999, worstP99)
 	}
-	return fmt.Sprintf(" %s %.2f/%.2f/%.1f/%.1f", name, latency.P50, latency.P99, latency.P999, worstP99)
 }
 
 // computeConflictPercent returns the share of all attempts that ended in a conflict.

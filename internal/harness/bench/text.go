@@ -20,7 +20,11 @@ func (c Case) describeLoad() string {
 	if c.Rate > 0 {
 		rate = fmt.Sprintf("%d requests/s", c.Rate)
 	}
-	return fmt.Sprintf("%s, %s, %d %s connections", c.Mix, rate, c.ConnectionCount, c.Protocol)
+	description := fmt.Sprintf("%s, %s, %d %s connections", c.Mix, rate, c.ConnectionCount, c.Protocol)
+	if c.IsSerializable {
+		description += ", serializable"
+	}
+	return description
 }
 
 // WriteText prints the measurements and the final checks.
@@ -28,6 +32,7 @@ func (r Result) WriteText(output io.Writer) {
 	for _, measurement := range r.Measurements {
 		fmt.Fprintf(output, "\n%s: %s, %.0f s\n", r.System, measurement.Case.describeLoad(), measurement.Seconds)
 		measurement.writeLatencies(output)
+		measurement.writeImpacts(output)
 		measurement.writeResources(output)
 		measurement.writeStages(output)
 		for _, example := range measurement.AttemptErrors.Examples {
@@ -56,7 +61,6 @@ func (m Measurement) writeLatencies(output io.Writer) {
 		m.Throughput, m.FailureCount, 100*float64(m.FailureCount)/float64(max(m.Reads.Count+m.Writes.Count, 1)), m.RetryCount, m.WriteStall, m.ElectionCount)
 	m.writeConflicts(output)
 	writeReplacements(output, m.Replacements)
-	m.writeImpacts(output)
 }
 
 func (m Measurement) writeResources(output io.Writer) {
