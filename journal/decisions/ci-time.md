@@ -20,6 +20,8 @@ The next run, on 24 processors, failed three tests of `internal/node` under the 
 same time, and opening a node took 2 s. Two stages had each started 12 packages with up to 12 parallel tests on the same 12 processors. The unit and race
 stages now have a quarter of the processors each, and run two tests at a time in a package, which is the load for each processor that 2 cores had. No test changed.
 
+`sqltest` then grew to 512 s under the race detector, and was the whole tail of CI. Its tests now run in three processes beside five other packages.
+
 Running each test of `sqltest` alone showed that 13 depended on an earlier test to start a background goroutine outside their `synctest` bubble.
 `TestMain` now starts the workers and SQLite's supervisor.
 
