@@ -92,7 +92,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [page-patches](decisions/page-patches.md) | Executing on the leader and replicating page patches | current |
 | [page-store](decisions/page-store.md) | A page store instead of SQLite's WAL | current |
 | [peak-load](decisions/peak-load.md) | A peak of three times the rated load | in progress |
-| [postgres-catalog](decisions/postgres-catalog.md) | The catalog, schema changes and the engine of PostgreSQL databases | in progress |
+| [postgres-catalog](decisions/postgres-catalog.md) | The catalog, schema changes and the engine of PostgreSQL databases | current |
+| [postgres-join-plans](decisions/postgres-join-plans.md) | Choosing indexes and join orders by probing the data | current |
 | [postgres-lowering](decisions/postgres-lowering.md) | Lowering PostgreSQL's queries to SQLite | current |
 | [postgres-partitions](decisions/postgres-partitions.md) | Partitions, inheritance and exclusion constraints | current |
 | [postgres-privileges](decisions/postgres-privileges.md) | Privileges in PostgreSQL databases | current |
@@ -117,9 +118,10 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [regions](decisions/regions.md) | A replica is a member whose region has no slot | current |
 | [regression-tests](decisions/regression-tests.md) | Seeing each test of the database, the archive and access fail | review of an earlier release |
 | [remaining-losses](decisions/remaining-losses.md) | Why the remaining ways to lose or repeat a write remain | current |
-| [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | in progress |
+| [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | current |
+| [report-executor](decisions/report-executor.md) | Reports run in a vectorized executor on the leaf pages | in progress |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
-| [restore](decisions/restore.md) | A restore streams through the log | in progress |
+| [restore](decisions/restore.md) | A restore streams through the log | current |
 | [retention](decisions/retention.md) | Expiring rows | current |
 | [retired-keys](decisions/retired-keys.md) | Never generating a deleted key again | current |
 | [roofline](decisions/roofline.md) | Roofline | current |
@@ -161,6 +163,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [user-test](decisions/user-test.md) | User test | review of an earlier release |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | Where the main job's time goes | in progress |
 | [write-path-review](decisions/write-path-review.md) | Review of the write path of 0.3.0 | review of an earlier release |
+| [write-sets](decisions/write-sets.md) | Write sets instead of private pages | current |
 | [writer-headroom](decisions/writer-headroom.md) | Headroom of the writer with page patches | current |
 | [writer-speed](decisions/writer-speed.md) | Speed of the writer and the readers | current |
 | [writer-throughput](decisions/writer-throughput.md) | Throughput of the writer in release 0.4.0 | current |
