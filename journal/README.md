@@ -194,6 +194,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [bulk-2](bugs/bulk-2.md) | a long write starts again after a leader change | open |
 | [bulk-3](bugs/bulk-3.md) | each parent row that follows a deferred violation scans the children | open |
 | [bulk-4](bugs/bulk-4.md) | the third attempt of a long write locks its tables | open |
+| [bulk-5](bugs/bulk-5.md) | an index build on a heavily updated column may not finish under churn | open |
+| [bulk-6](bugs/bulk-6.md) | the expiry falls behind on a saturated leader | open |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
