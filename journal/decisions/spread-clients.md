@@ -11,7 +11,7 @@ The p99 was 2.8–3.0 / 5.4–5.9 against a target of 1.5 / 4.5, and 1.2–1.8 /
 ## Method
 
 A throwaway build kept a histogram of every hop: each task's wait and length, each kind of peer message from its `Send` to its decoding, and a read batch's wait, reply, quorum and apply.
-It switched between up to eight variants every 1.1 s, by the clock that all processes share. Two of three hosts withheld 2 to 16 cores, and their runs ranked nothing.
+It switched between up to eight variants every 1.1 s, by the clock that all processes share. Most hosts withheld 2 to 16 cores. From about 5 on, this load does not hold, and the runs rank nothing.
 
 ## Cause
 
@@ -45,6 +45,9 @@ Each cell is one of two runs of 36 s, in which every variant had 4 s.
 | With 3, and the leader asks two voters instead of four for its own reads | 0.34–0.37 / 1.5 | 1.5 / 4.4; 1.6 / 3.7 |
 
 Polling now stops below 10% idle and resumes at 22%. The write p99 of so short a sample follows the leader's page misses, and ranks nothing.
+
+Polling also helps where the host withholds time, which we had doubted. Switched every second on such a host, the p50 and p90 of reads were 0.50 and 2.7 with the new rule, 0.46 and 1.7 with constant polling,
+and 1.5 and 7.4 without any. The host withheld 2.7 cores with polling and 4.1 without, because a processor that sleeps has to be scheduled again.
 
 A secured node also allocated a key twice for each request to find its user, which was its largest source of garbage, and 0.7% of its time. It no longer does. That has no measurement of its own.
 
