@@ -58,6 +58,8 @@ primary keys. They now have one, so there is no untuned figure for the final sta
 
 "Under" is the bound that the driver's cut-off gives. A partitioned table now has a hidden index on its key, whose effect only an instruction count shows.
 
+The probes add time to a short query: 16 µs against 10 µs without them, and 1.0 ms against 0.28 ms for the first execution (one run on a loaded machine).
+
 ## Wrong guesses
 
 - **A forced ordered scan was still 20 times too slow.** SQLite first read the whole joined table for a Bloom filter, since it expected all rows.
@@ -76,6 +78,7 @@ needs the groups in the subquery's order. The differential tests cover all three
 A build whose probes answered at random ran 30 seeds of the lookups and 60 of the relational generator without a difference. A review by a
 model found one wrong result in the same day's work: `WITH d AS (DELETE parent) UPDATE child SET key = <the deleted one>` cascaded, where PostgreSQL
 reports 23503. It is now refused when it happens.
+[2,000 new seeds](postgres-regression.md#generated-statements) found no difference. The lookups had no long run of new seeds, and `FuzzNestedStatements` has not completed a run with the planner.
 
 ## Remaining
 

@@ -24,10 +24,12 @@ constraints and rows. A later difference on such a table counts as not comparabl
 | 0.5.0, with an earlier driver (10,992 statements) | 41.4% | | 33 |
 | The compiler before this work (11,145) | 79.1% | 65.7% | 66 |
 | After it, with the new types, functions and definitions of the same days | 87.6% | 84.8% | 83 |
+| With the [join planner](postgres-join-plans.md), and further types, functions and definitions | 89.3% | 86.5% | 91 |
 
 Rebuilding flatters: it turns a refused temporary or partitioned table into a plain one. That is why both figures are given.
 The differences grew because more statements now run. `docs/postgres-queries.md` classifies them; a model read the statements and
 judged the window ties from their data. **The target of no silent difference is missed** by catalog details and by `SHOW`.
+The last run was on a loaded machine, and two of its errors are timeouts. One of them, in `subselect`, is new and was not examined.
 
 The files at the head of the 18 branch crash 18.6 itself. Use those of the release.
 
@@ -64,6 +66,9 @@ over 6 s. They now have limits or linear code. **30,000 terms with constants sti
 |---|---|---|
 | `Relational`: joins, subqueries, groups, recursion and writes | 20000 to 20999 | No difference |
 | `GeneratedStatements`: expressions of all types, and writes | 11000 to 11999 | 143,241 equal results, 1,672 equal errors, 110 refusals, 21 that depend on the order of evaluation |
+| `Relational`, with the join planner | 41000 to 41999 | No difference |
+| `GeneratedStatements`, likewise | 40000 to 40999 | 144,791 equal results, 1,590 equal errors, 73 refusals, 26 that depend on the order of evaluation. The report executor also ran 83,852, with equal results |
+| `GeneratedReports`, with the executor's buffers outside the heap | 43000 to 43019 | No difference |
 
 Seed 11900 left other rows, and both results were valid: two unordered source rows of `ON CONFLICT DO NOTHING` had the same key. The generator now
 avoids that. An earlier run, from seed 10000, found the silent difference of the conditional upsert.
@@ -75,5 +80,7 @@ PostgreSQL 18.6 itself failed three times, so the generators avoid or tolerate t
 
 - A function that writes is still refused in `WHERE`, under `CASE`, in an aggregate, in `RETURNING` and as a lateral source.
 - A function in `SET` that updates the same row causes no error 27000.
+- Mutual recursion in `WITH` runs until the statement's timeout, where PostgreSQL reports 0A000.
+- `date IN (SELECT timestamp ...)` reports 22008 for a date beyond the range of timestamps.
 - `xmin`, which Npgsql uses as a concurrency token, and `WHERE CURRENT OF`.
 - `JSON_VALUE` and its relatives cannot be printed, so no view or index can have them.
