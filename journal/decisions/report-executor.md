@@ -1,6 +1,6 @@
 # Reports run in a vectorized executor on the leaf pages
 
-Status: in progress
+Status: current
 
 ## Problem
 
@@ -31,12 +31,55 @@ PostgreSQL in the geometric mean of ten billing reports and TPC-H at scale 1, wi
 
 ## Speed
 
-Four processors of a shared 32-core AMD EPYC virtual machine whose load average was 50 to 75, so single figures vary by up to 30%.
+Four processors of a shared 32-core AMD EPYC virtual machine whose load average fell from 75 to 2 during the run, so single figures vary by up to 30%.
+Each query ran in one system and then in the other.
 One node with `--memory-mib 6144`. PostgreSQL 18 had the same processors, 3 parallel workers beside the leader, `work_mem=256MB`,
 `shared_buffers=3GB`, no JIT, and frozen, analyzed tables. Times are medians of three runs of psql, which include about 0.04 s for its start.
 The sorted rows of each query had the same digest in both systems. TPC-H used go-tpc's data and queries, primary keys and three further indexes.
 
-The geometric mean of the 32 queries is 3.1 times PostgreSQL, and the lowest ratio 1.0.
+| Queries | Speed as a multiple of PostgreSQL's, geometric mean | Lowest |
+|---|---|---|
+| Ten billing reports on 10 million charges | 3.5 | 1.1 |
+| TPC-H at scale 1, 22 queries | 3.5 | 1.4 |
+| 22 further reports on the billing tables | 4.7 | 1.0 |
+
+The first two sets together have 3.5.
+
+| Query | PostgreSQL, s | Quorate, s | Query | PostgreSQL, s | Quorate, s |
+|---|---|---|---|---|---|
+| `aging` | 0.22 | 0.13 | `q07` | 0.66 | 0.22 |
+| `anti_join` | 0.60 | 0.25 | `q08` | 0.34 | 0.09 |
+| `count` | 0.28 | 0.10 | `q09` | 1.49 | 0.30 |
+| `export` | 1.39 | 1.22 | `q10` | 0.39 | 0.17 |
+| `few_groups` | 7.28 | 0.66 | `q11` | 0.20 | 0.07 |
+| `filtered_sum` | 0.42 | 0.30 | `q12` | 0.51 | 0.19 |
+| `key_join` | 4.20 | 0.93 | `q13` | 1.76 | 0.34 |
+| `many_groups` | 19.41 | 0.84 | `q14` | 0.56 | 0.23 |
+| `running_balance` | 4.63 | 1.02 | `q15` | 0.56 | 0.25 |
+| `unindexed_join` | 1.26 | 0.47 | `q16` | 0.33 | 0.16 |
+| `q01` | 1.25 | 0.41 | `q17` | 2.23 | 0.09 |
+| `q02` | 0.28 | 0.06 | `q18` | 7.55 | 0.39 |
+| `q03` | 0.84 | 0.23 | `q19` | 0.19 | 0.08 |
+| `q04` | 0.26 | 0.13 | `q20` | 0.58 | 0.10 |
+| `q05` | 0.65 | 0.13 | `q21` | 0.85 | 0.62 |
+| `q06` | 0.30 | 0.19 | `q22` | 0.20 | 0.15 |
+
+The further reports were written after the executor. PostgreSQL ran each once. At their first run the geometric mean was 3.3 and the lowest ratio 0.2;
+`variance`, `top_n`, `converted` and `lateral` then led to changes, so the table is no longer of untuned queries.
+
+| Query | PostgreSQL, s | Quorate, s | Query | PostgreSQL, s | Quorate, s |
+|---|---|---|---|---|---|
+| `big_sort` | 35.39 | 3.25 | `median` | 1.31 | 0.56 |
+| `by_day` | 2.34 | 0.26 | `mismatch` | 8.79 | 0.53 |
+| `converted` | 0.25 | 0.22 | `moving` | 1.78 | 1.59 |
+| `days_to_pay` | 0.65 | 0.28 | `one_customer` | 0.20 | 0.10 |
+| `distinct_count` | 20.07 | 1.91 | `rollup` | 1.79 | 0.30 |
+| `duplicates` | 15.87 | 1.26 | `search` | 1.00 | 0.97 |
+| `float_stats` | 0.97 | 0.83 | `top3` | 6.63 | 0.46 |
+| `hour_zone` | 6.49 | 0.82 | `top_customers` | 3.01 | 0.32 |
+| `lateral` | 3.31 | 0.46 | `top_n` | 0.49 | 0.23 |
+| `latest` | 3.27 | 0.38 | `unpaid` | 5.21 | 0.41 |
+| `lists` | 3.13 | 0.40 | `variance` | 0.53 | 0.27 |
 
 **What each change gained.** The first complete version had a geometric mean of 3.0 on the 32 queries.
 
@@ -49,7 +92,7 @@ The geometric mean of the 32 queries is 3.1 times PostgreSQL, and the lowest rat
 | Dividing decimals without encoding the operands | `converted` 0.52 to 0.39 |
 | Prefetching the leaves of a task | A cold scan of 100 million rows 8.1 to between 4.4 and 5.6 |
 
-**Where the time goes.** Q6 takes about 100 ns of processor time for each row: 20% copying pages from the cache, 35% finding the fields, 11%
+**Where the time goes**, in the first version. Q6 takes about 100 ns of processor time for each row: 20% copying pages from the cache, 35% finding the fields, 11%
 decoding decimals, 12% comparing them, and 6% waking threads when a worker yields. The copy alone bounds it at a fifth of that. Avoiding the
 copy needs reads under the cache's sequence lock, and was not tried. `key_join` spends a quarter in cache misses of its hash table, which an
 array for dense keys would avoid. `export` is bound by psql, which uses 1.0 s in both systems.
@@ -68,13 +111,28 @@ and 1,045 MiB for requests. The files were in the kernel's cache. Single runs, b
 | `anti_join` | 3.0 | `export`, 8.2 million rows | 13.2 |
 | A sort of all charges | 17.2 | A window over 20 million rows in one partition | 14.8 |
 
-That is 8 to 22 times the time at the usual size; the scans also pay for decompressing pages. The three that ran in SQLite too had equal
+That is 7 to 24 times the time at the usual size; the scans also pay for decompressing pages. The three that ran in SQLite too had equal
 digests; PostgreSQL was not loaded at this size. Eight of them at once finished in 49 s with the same digests and peak.
 With 700 MiB, all 54 queries of the usual size equalled PostgreSQL, with freed buffers overwritten to expose a use after free.
 
 ## The main job beside a report
 
-The one quiet-host run so far predates the arrays outside the heap, and missed the target.
+The standard job without churn, in a PostgreSQL database: five nodes and the generator on a quiet 32-core machine, 68,000 requests a second, all at the leader.
+One client ran reports on the leader without a pause: for 12 s a grouping of the 5 million shipments, and for 12 s their join with the invoices.
+Each run had six periods of 4 s with reports and six without. The table has the median p99 of the 18 periods of three runs, read / write in ms.
+At most 0.2 cores were stolen, and no request failed.
+
+| Workers on a busy node | Without | With | Ratio | Periods with a read p99 over 2 ms, without / with | Grouping |
+|---|---|---|---|---|---|
+| 8, a quarter | 0.74 / 3.5 | 0.98 / 4.6 | 1.3 / 1.3 | 3 / 4 | 0.19 s |
+| **4, an eighth** | 0.77 / 3.5 | 0.69 / 3.2 | 0.9 / 0.9 | 1 / 3 | 0.28 s |
+
+The typical period meets the target of 1.5 times. Single periods reach 4 to 29 ms with and without reports, probably from garbage collections; that was not
+verified. They were 7 of 36 with reports and 4 of 36 without, which is too few to tell whether reports cause more. A p99 over whole phases was not measured.
+Nodes of up to 16 processors keep a quarter, which was tried only on a loaded machine of four: point reads had a p99 of 0.6 to 0.9 ms without reports and 0.8 to 2.1 ms with them.
+
+An earlier run had the arrays on the Go heap, and 1 to 3 stolen cores. The periods with the join reached 59 to 112 ms in four of six runs, against at most 31 ms without a
+report. The change and the quieter machine are not separated. Seven large reports now allocate 144 MB on the heap in all, before the rowids of index searches left it too.
 
 ## Wrong guesses and bugs
 
@@ -92,4 +150,5 @@ The one quiet-host run so far predates the arrays outside the heap, and missed t
 2. As-of lookups: a correlation by an inequality under `LIMIT` or an aggregate. Offsets in `RANGE` and `GROUPS` frames.
 3. A window without `PARTITION BY`, and an ungrouped sum of floats, use one worker.
 4. The rows of one join key must fit in memory. Otherwise SQLite takes the query.
-5. Planning costs 0.4 to 0.6 ms, mostly for the sample. That keeps the executor from helping queries of 1 to 3 ms.
+5. The p99 beside reports on separate machines of 8 processors, and the cause of the single slow periods.
+6. Planning costs 0.4 to 0.6 ms, mostly for the sample. That keeps the executor from helping queries of 1 to 3 ms.
