@@ -45,7 +45,7 @@ Each has two alternating runs. The first three rows were one series, and the las
 | **Polling only while 17% of the processors are idle** | 15 / 22; 11 / 16 | 5.9–6.0; 3.6–3.7; 25 |
 
 At the rated load, polling halves the read p50 ([request path](request-path.md#the-first-version-was-slower-than-030)), so it stays there. Polling itself takes a sixth of
-the machine, so it resumes only at 37% idle. With spread clients at the rated load, one run each gave 0.57 / 2.6 with the rule and 0.66 / 3.1 without.
+the machine, so it resumed only at 37% idle. That gap [was too wide](spread-clients.md), and the limits are now 10% and 22%. With spread clients at the rated load, one run each gave 0.57 / 2.6 with the rule and 0.66 / 3.1 without.
 Under churn on 1.1 GB, two runs each gave 0.71–0.93 / 5.6–6.0 with it and 0.65–1.2 / 4.9–6.2 without.
 
 ## What limits it now

@@ -40,3 +40,6 @@ On five machines in three zones at 17,000 requests/s, 20 ms added 39 / 54 to the
 
 Through a tunnel whose median round trip is three times its minimum, the window is too small: a write waited a median of
 1.0 ms for its batch. A larger one means more packets, which are that network's bottleneck, so we left it.
+
+At 20,000 requests/s on a quiet host, 20 ms added 22 / 42 to the p50. The read p99 of each second was 30 to 46 for exactly 10 s after the onset, and then 23 to 26. That is the time for which BBR, which these machines use, remembers its
+least round trip, so its window is the probable cause. At 4,000 requests/s on a busy host, Reno and BBR both had 28 / 51–53. A run that starts with the delay in place would settle it.

@@ -75,3 +75,14 @@ Five servers and four clients on a user-space tunnel, 0.1 GB at the rated load, 
 
 The third and last rows differ only in the acknowledgements: 13% of the median, and nothing at p99. We had feared that BBR's window of four packets, for 200 ms in every 10 s, sets the p99; Reno gained nothing, and is not
 committed. On five shared local cores the median was higher with the change in five of six pairs, by 0.03 to 0.2 ms, while other programs' load varied more than that.
+
+## Result, and what remains
+
+**The fix has no run under churn on a quiet host.** Three benchmark hosts and five borrowed machines in turn withheld 2 to 16 cores. One run of 216 s with 3.4 stolen cores answered every request correctly, through twelve replacements. It fell up to
+2.4 s behind in its first 80 s, and its last twelve periods of 10 s had a p99 of 1.7–5.2 / 5.3–17. Without TLS or churn, on a quiet host, six runs had a median second of 1.0–1.1 / 3.9–5.6, against 1.2–1.8 / 3.7–4.2 before.
+
+1. Run `quorate bench --shipments 5000000 --tls --routing spread --churn --duration 216s` on a quiet host, and the standard job again. Reads have no margin: they were at 1.5 without churn.
+2. Compare the delayed acknowledgements on loopback there. One local run that switched them every 0.5 s showed no difference, with 7.6 stolen cores.
+3. Try one more worker for each node (grow at 78% busy). A follower's queue is the largest part of the read p99.
+4. The write p99 waits 2.2 to 2.4 ms for the writer, whose own p99 is 0.2 ms a write. Find those pauses; device reads of a cold cache are the first guess.
+5. A follower sends and receives about 35,000 peer messages a second for 12,000 reads. If a request also served as the answer to the peer's last request, half of them would go.

@@ -84,8 +84,8 @@ the slower deletion, the generator now populates its heap and descriptor table, 
 |---|---|---|
 | Write p99 of 4 | 1.4 | One run of three had 4.3. The seconds with all voters have 2.5–3.0, those of a follower's replacement 4.6–4.7, and the failovers alone use about 0.3% of the writes |
 | p99.9 of 25 | The three failovers may delay 216 ms of traffic by more than that | 29–31 for writes. In traced runs a silence took 140 to 200 ms of it, a kill 31 to 179, and a stop 2 to 96. The generator leaves a silent node only after 70 to 80 ms |
-| Clients served again in 100 ms | About 40 ms, in which the kernel resets 2,000 sockets | All are replaced after 112–153 ms, and the last delayed request ends after 136–216. The first are served after 10 to 30 ms. The generator completes only 15 dials a millisecond, at 200 µs of CPU each; try it without its limiter, or on another machine. In 2 of 12 traced kills the sockets closed late, and the election waited 25 ms. These runs lacked `--driver-timeout` |
-| TLS with spread clients, 1.5 / 4.5 | | 2.8–3.0 / 5.4–5.9, and 2.6 / 4.7–5.6 with all voters. **Not attributed yet.** Without TLS, spread clients have 1.2–1.8 / 3.7–4.2, so the follower's path is the next subject |
+| Clients served again in 100 ms | About 40 ms, in which the kernel resets 2,000 sockets | All are replaced after 112–153 ms, and the last delayed request ends after 136–216. The first are served after 10 to 30 ms. The generator completes only 15 dials a millisecond, at 200 µs of CPU each; try it without its limiter, or on another machine. In 2 of 12 traced kills the sockets closed late, and the election waited 25 ms. These runs lacked `--driver-timeout`. A later profile gave about 1 s of processor time for the 2,000 connections, half in each program, so the idle cores bound it. With spread clients and that flag the row is met: 37 ms, and 91 at worst. With all clients on the leader and 2.1 stolen cores, it was 411 |
+| TLS with spread clients, 1.5 / 4.5 | | 2.8–3.0 / 5.4–5.9, because [polling had stopped](spread-clients.md) |
 
 On the quiet host, the generator's own late threads are 35 to 60% of the slow reads between faults, and the store's and the replica's locks up to 30%. A collection on the leader delays 0.04 to 0.1% of the reads.
 
