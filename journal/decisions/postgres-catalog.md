@@ -65,6 +65,11 @@ The target is a gap of at most 5%. On a 32-core node whose host stole 2 to 11 co
 29.8 against 24.9 µs for each: 1.0 more for `nextval`, 0.85 for parsing parameters, 0.7 for binding casts, 0.6 for a cache miss on the parameters' types, and about
 0.5 because an explicit rowid needs a search. Integer parameters are now decoded before the writer, casts are bound once, and `nextval` allocates less.
 
+[On a quiet host](../../docs/postgres-databases.md#speed) at 095f9eaa, the medians of the p99 differ by under 3%, but three runs of 45 s spread by far more than 5%.
+**The target is missed at saturation**, by ranges that do not overlap: the mixed load is 8% slower, and only writes 14%. The writer probably limits both, since
+the mixed load's queue moves from the reads to the writes. The last profile, before the fix of the casts, had 20.3 against 16.5 µs for each write; `nextval` (0.75 µs)
+and the explicit rowid were the largest other known parts. Drawing the sequence's value before the writer, and appending that rowid without a search, were not tried.
+
 ## Other measurements
 
 - `BenchmarkPointStatements` on three cores, beside the database `quorate`: an update takes 3.8 against 3.4 µs, and an insert 2.9 against 2.1 µs.
