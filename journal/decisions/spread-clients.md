@@ -78,10 +78,21 @@ committed. On five shared local cores the median was higher with the change in f
 
 ## Result, and what remains
 
-**The fix has no run under churn on a quiet host.** Three benchmark hosts and five borrowed machines in turn withheld 2 to 16 cores. One run of 216 s with 3.4 stolen cores answered every request correctly, through twelve replacements. It fell up to
+Two runs of 108 s of the final build, each with six replacements and one killed leader, started on kept data with empty caches:
+
+| Stolen cores | p50 | p99 | With all voters | While a follower is replaced | While any voter is missing |
+|---|---|---|---|---|---|
+| 0.0 | 0.28 / 1.5 | 1.57 / **62** | 1.2 / 5.1 | 1.8 / 12 | 2.4 / 85 |
+| 0.4 | 0.30 / 1.7 | 2.4 / 9.1 | 1.5 / 6.7 | 3.3 / 9.9 | 4.8 / 13 |
+
+**Reads have improved from 2.8–3.0, and writes are worse than the earlier 5.4–5.9.** In the quiet run, over a second's worth of writes took 60 to 120 ms while the leader was replaced, and reads did not. So they waited for the new
+leader's writer or for the disk, which the five nodes kept 90% busy. The stages were not kept, and we do not know whether a change since the earlier runs of 54 s causes it. The candidates are the new pacing of transfers and of the replay, the smaller pools,
+the delayed acknowledgements, and polling that takes the processors of the threads that sync.
+
+Before that, three benchmark hosts and five borrowed machines in turn withheld 2 to 16 cores. One run of 216 s with 3.4 stolen cores answered every request correctly, through twelve replacements. It fell up to
 2.4 s behind in its first 80 s, and its last twelve periods of 10 s had a p99 of 1.7–5.2 / 5.3–17. Without TLS or churn, on a quiet host, six runs had a median second of 1.0–1.1 / 3.9–5.6, against 1.2–1.8 / 3.7–4.2 before.
 
-1. Run `quorate bench --shipments 5000000 --tls --routing spread --churn --duration 216s` on a quiet host, and the standard job again. Reads have no margin: they were at 1.5 without churn.
+1. Find the cause of those writes: run `quorate bench --shipments 5000000 --tls --routing spread --churn --duration 54s` on a quiet host, alternating with ea41e8b8, and keep the table of stages. **Then run the standard job again, which may have the same regression.**
 2. Compare the delayed acknowledgements on loopback there. One local run that switched them every 0.5 s showed no difference, with 7.6 stolen cores.
 3. Try one more worker for each node (grow at 78% busy). A follower's queue is the largest part of the read p99.
 4. The write p99 waits 2.2 to 2.4 ms for the writer, whose own p99 is 0.2 ms a write. Find those pauses; device reads of a cold cache are the first guess.
