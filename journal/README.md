@@ -119,7 +119,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [regression-tests](decisions/regression-tests.md) | Seeing each test of the database, the archive and access fail | review of an earlier release |
 | [remaining-losses](decisions/remaining-losses.md) | Why the remaining ways to lose or repeat a write remain | current |
 | [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | current |
-| [report-executor](decisions/report-executor.md) | Reports run in a vectorized executor on the leaf pages | in progress |
+| [report-executor](decisions/report-executor.md) | Reports run in a vectorized executor on the leaf pages | current |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
 | [restore](decisions/restore.md) | A restore streams through the log | current |
 | [retention](decisions/retention.md) | Expiring rows | current |
