@@ -33,6 +33,7 @@ Two later runs of one commit failed five different tests between them. Three wer
 | `TestRowsExpireAcrossAKilledLeader` | Product: the retention's status counted a batch before its commit | It counts after it |
 | `TestFunctionsAreChargedToTheMemoryBudget` | Product: at the memory limit, copying a result broke the connection, whose aggregates kept their reservation. The test met it in one order of a map | Only the statement fails |
 | `TestReadAllocatesNothing`, in a later run | Test: it counted the scheduler's samples of `/proc/stat`, 800 allocations each, once its requests took over 250 ms on a loaded host | It takes the median of 101 batches |
+| `TestCheckRejectsAnyAlteredValue`, in the run after that | Test: the same kind, which the first fix should have covered. Ten allocations of any goroutine sufficed | The short checks of allocations all use that median |
 | `TestGuessesAreLimitedInEveryProtocolAndLockOutNoStrongPasswordOrOpenSession` | Test: it took the Go client for one connection. The audit log shows a second one, opened beside the slow login | It holds one connection itself |
 
 ## On 2 cores

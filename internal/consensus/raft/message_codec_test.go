@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/harness/require"
 	"quorate/internal/platform/codec"
 )
 
@@ -95,7 +96,7 @@ func TestMessageEncodingKeepsEveryEncodedField(t *testing.T) {
 
 func TestDecodeMessageDoesNotAllocateForAcknowledgement(t *testing.T) {
 	data := AppendMessage(nil, &Message{Kind: MessageAcknowledge, Round: 1})
-	if allocationCount := testing.AllocsPerRun(10, func() { _, _ = DecodeMessage(data) }); allocationCount != 0 {
+	if allocationCount := require.CountAllocations(func() { _, _ = DecodeMessage(data) }); allocationCount != 0 {
 		t.Errorf("allocation count = %v, expected 0", allocationCount)
 	}
 }

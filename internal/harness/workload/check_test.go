@@ -61,7 +61,7 @@ func TestCheckRejectsAnyAlteredValue(t *testing.T) {
 						value[len(value)-1] ^= 1
 					}
 				}
-				if allocationCount := testing.AllocsPerRun(10, func() { _ = read.CheckAnswer(rows) }); allocationCount != 0 {
+				if allocationCount := require.CountAllocations(func() { _ = read.CheckAnswer(rows) }); allocationCount != 0 {
 					t.Errorf("%s: the check of the right answer allocates %v times: %v", kind, allocationCount, read.CheckAnswer(rows))
 				}
 			}

@@ -16,13 +16,8 @@ func TestReadAllocatesNothing(t *testing.T) {
 		t.Skip("the race detector makes sync.Pool drop items")
 	}
 	connection, buffer := dialAddress(t, startShipmentServer(t)), make([]byte, 4096)
-	// The median omits the batches in which the scheduler has sampled the host's load, which it does by the clock.
-	counts := make([]float64, 101)
-	for index := range counts {
-		counts[index] = testing.AllocsPerRun(10, func() { require.NoError(t, readShipment(connection, buffer)) })
-	}
-	if slices.Sort(counts); counts[len(counts)/2] != 0 {
-		t.Fatalf("%v allocations per request, expected 0", counts[len(counts)/2])
+	if count := require.CountAllocations(func() { require.NoError(t, readShipment(connection, buffer)) }); count != 0 {
+		t.Fatalf("%v allocations per request, expected 0", count)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/harness/require"
 	"quorate/internal/platform/codec"
 	"quorate/internal/query"
 )
@@ -39,7 +40,7 @@ func TestAnalysisIsTheSameWithAndWithoutTheCache(t *testing.T) {
 			}
 			clear(buffer)
 		}
-		if count := testing.AllocsPerRun(1, func() { Analyze(sql) }); count != 0 {
+		if count := require.CountAllocations(func() { Analyze(sql) }); count != 0 {
 			t.Errorf("Analyze(%q) made %v allocations for a cached text", sql, count)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"quorate/internal/harness/require"
 )
 
 // requotedSamples has ~ where RequoteNames must replace a double quote by a backtick.
@@ -39,7 +41,7 @@ func TestRequoteAllNamesChecksOperandOfDistinctFrom(t *testing.T) {
 }
 
 func TestRequoteNamesDoesNotAllocateForQualifiedNames(t *testing.T) {
-	if count := testing.AllocsPerRun(1, func() { RequoteNames(`SELECT max("t"."a") FROM "t"`) }); count != 0 {
+	if count := require.CountAllocations(func() { RequoteNames(`SELECT max("t"."a") FROM "t"`) }); count != 0 {
 		t.Fatalf("%v allocations, expected none", count)
 	}
 }

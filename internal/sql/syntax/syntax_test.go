@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"quorate/internal/harness/require"
 )
 
 const sampleTrigger = "CREATE TEMP TRIGGER t AFTER INSERT ON a BEGIN SELECT CASE 1 WHEN 1 THEN 2 END; DELETE FROM b; END"
@@ -57,7 +59,7 @@ func TestIsReadOnlyClassifiesWithoutAllocation(t *testing.T) {
 		"PRAGMA user_version(1)": false, `PRAGMA "optimize"`: false, "BEGIN": false, "SELECT '; DROP TABLE t'": true,
 	} {
 		actual := IsReadOnly(sql) // The next call fills the cache.
-		allocationCount := testing.AllocsPerRun(1, func() { actual = IsReadOnly(sql) })
+		allocationCount := require.CountAllocations(func() { actual = IsReadOnly(sql) })
 		if actual != expected || allocationCount != 0 {
 			t.Errorf("IsReadOnly(%q) = %t with %v allocations, expected %t with none", sql, actual, allocationCount, expected)
 		}

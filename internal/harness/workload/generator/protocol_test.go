@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"quorate/internal/harness/require"
 	"quorate/internal/harness/workload"
 	"quorate/internal/harness/workload/workloadtest"
 )
@@ -69,7 +70,7 @@ func TestProtocolsDoNotAllocate(t *testing.T) {
 	for index, data := range buildResponses() {
 		for kind := range workload.KindCount {
 			operation := ledger.NewSource(0, workload.Mix{}, 1).IssueOperation(kind)
-			if allocationCount := testing.AllocsPerRun(10, func() {
+			if allocationCount := require.CountAllocations(func() {
 				testProtocols[index].appendRequest(buffer, &operation, 0)
 				parsed.reset()
 				_, _ = testProtocols[index].parseResponse(data, parsed)
