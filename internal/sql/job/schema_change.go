@@ -3,6 +3,7 @@ package job
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"quorate/internal/postgres/engine"
 	"quorate/internal/query"
@@ -138,6 +139,9 @@ func (c *schemaChange) run() (writer.Result, error) {
 			return writer.Result{}, err
 		}
 	}
+	// Each epoch counts its stalls from zero, so pauses could keep a build behind its log for as long as leaders change.
+	isResumed := slices.ContainsFunc(c.builds, func(build *indexBuild) bool { return slices.Contains(c.epoch.getStagedSets().inherited, build.set) })
+	c.pacer.isUrgent = c.pacer.isUrgent || isResumed
 	for stallCount, previousCount := 0, math.MaxInt; ; {
 		c.reportProgress(phaseCatchingUp, 0, 0)
 		round := catchUpRound{schemaChange: c, stallCount: stallCount}
@@ -154,7 +158,7 @@ func (c *schemaChange) run() (writer.Result, error) {
 		if err != nil && !errors.Is(err, errNotCaughtUp) {
 			return result, err
 		}
-		previousCount, c.pacer.isUrgent = round.rowCount, stallCount >= urgentStallCount
+		previousCount, c.pacer.isUrgent = round.rowCount, isResumed || stallCount >= urgentStallCount
 	}
 }
 
