@@ -97,3 +97,15 @@ Before that, three benchmark hosts and five borrowed machines in turn withheld 2
 3. Try one more worker for each node (grow at 78% busy). A follower's queue is the largest part of the read p99.
 4. The write p99 waits 2.2 to 2.4 ms for the writer, whose own p99 is 0.2 ms a write. Find those pauses; device reads of a cold cache are the first guess.
 5. A follower sends and receives about 35,000 peer messages a second for 12,000 reads. If a request also served as the answer to the peer's last request, half of them would go.
+
+## ea41e8b8 against 57d59367
+
+Three alternating runs of each on a quiet 32-core host, with 2 GB and the rated load under churn. No request failed. Pairs are the p99 of reads and writes in ms.
+
+| Case | ea41e8b8 | 57d59367 |
+|---|---|---|
+| The standard job, 90 s | 1.20 / **95**; 0.81 / 3.7; 0.83 / 4.0 | 0.94 / 4.3; 0.80 / 5.1; 0.81 / 4.1 |
+| Interactive transactions, clients spread, 36 s | 4.1 / 16; 4.2 / 18; 3.4 / 14 | 3.7 / 18; 4.5 / 26; 5.8 / 25 with 1.0 stolen cores |
+
+The standard job shows no clear change, but none of the new runs meets 4 ms for writes. Slow writes while a voter is missing also occurred once in the earlier build, without TLS, so they are older than these changes.
+The interactive job's write tail is worse in every pairing, and was not bisected.
