@@ -31,7 +31,7 @@ func TestBatchOfWritesCostsOneAppendAndOneReplyPerFollower(t *testing.T) {
 
 func TestReadsShareOneRoundWithoutAllocating(t *testing.T) {
 	cluster, leader := startFiveVoters(t)
-	allocationCount := testing.AllocsPerRun(100, func() {
+	allocationCount := require.CountAllocations(func() {
 		cluster.messageCount = 0
 		err := errors.Join(leader.RequestRead(), leader.RequestRead())
 		_, isEarly := leader.TakeReadResult()

@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"runtime/debug"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,9 +10,6 @@ import (
 )
 
 func TestReadAllocatesNothing(t *testing.T) {
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("the race detector makes sync.Pool drop items")
-	}
 	connection, buffer := dialAddress(t, startShipmentServer(t)), make([]byte, 4096)
 	if count := require.CountAllocations(func() { require.NoError(t, readShipment(connection, buffer)) }); count != 0 {
 		t.Fatalf("%v allocations per request, expected 0", count)

@@ -200,8 +200,8 @@ func TestPreparedRequestTakesOneReadOneWriteAndNoAllocation(t *testing.T) {
 }
 
 func checkPreparedRequests(t *testing.T, database string) {
-	const requestCount = 1000
 	for _, test := range benchmarkRequests[:4] {
+		requestCount := 0
 		isIdle, shouldRepeat, allocationCount := make(chan bool), make(chan bool), make(chan float64, 1)
 		socket := &scriptedSocket{request: test.request, shouldRepeat: func() bool {
 			isIdle <- true
@@ -210,8 +210,8 @@ func checkPreparedRequests(t *testing.T, database string) {
 		go func() {
 			<-isIdle
 			socket.readCount, socket.writeCount = 0, 0
-			// AllocsPerRun adds one run as a warm-up.
-			allocationCount <- testing.AllocsPerRun(requestCount-1, func() {
+			allocationCount <- require.CountAllocations(func() {
+				requestCount++
 				shouldRepeat <- true
 				<-isIdle
 			})
