@@ -14,6 +14,7 @@ import (
 
 	"quorate/api"
 	"quorate/client"
+	"quorate/internal/consensus/raftlog"
 	"quorate/internal/harness/localcluster"
 	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
@@ -47,9 +48,24 @@ func startOnSmallVolumes(t *testing.T, serveArguments ...string) fixture {
 	return f
 }
 
-// fillVolume takes all free space of node's volume with a file called filler.
+// waitForPreallocatedLog waits until node has the two spare segments that it allocates in the background after its start.
+func (f fixture) waitForPreallocatedLog(node *localcluster.Node) {
+	f.t.Helper()
+	require.WaitUntil(f.t, clustertest.Timeout, "two log segments of "+node.ID+" are preallocated", func() bool {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.log"))
+		require.NoError(f.t, err)
+		return len(slices.DeleteFunc(paths, func(path string) bool {
+			info, err := os.Stat(path)
+			return err != nil || info.Size() < raftlog.DefaultSegmentSize
+		})) >= 2
+	})
+}
+
+// fillVolume takes all free space of node's volume with a file called filler. The node can still append
+// to its preallocated log segments.
 func (f fixture) fillVolume(node *localcluster.Node) {
 	f.t.Helper()
+	f.waitForPreallocatedLog(node)
 	require.ErrorIs(f.t, os.WriteFile(filepath.Join(node.DataDirectory, "filler"), make([]byte, volumeBytes), 0o600), unix.ENOSPC)
 	_, err := node.WaitForStatus(f.ctx, func(status api.Status) bool { return status.Disk.FreeBytes < status.Disk.ReserveBytes/4 })
 	require.NoError(f.t, err)
