@@ -73,7 +73,10 @@ func newTestNode(t *testing.T, nodeID membership.NodeID) *testNode {
 var clusterCount atomic.Int32
 
 // startCluster marks the test as parallel and returns three ready voters with an empty table items.
-func startCluster(t *testing.T) (cluster testCluster) {
+func startCluster(t *testing.T) testCluster { return startConfiguredCluster(t, func(*Config) {}) }
+
+// startConfiguredCluster is startCluster with a change to each node's settings.
+func startConfiguredCluster(t *testing.T, configure func(*Config)) (cluster testCluster) {
 	t.Parallel()
 	var join []string
 	clusterNumber := clusterCount.Add(1)
@@ -88,6 +91,7 @@ func startCluster(t *testing.T) (cluster testCluster) {
 	for index, n := range cluster {
 		n.settings.ClusterName, n.settings.Join, n.settings.BootstrapExpect, n.settings.Addresses.Peer = clusterName,
 			join, len(join), join[index]
+		configure(&n.settings)
 		n.start()
 	}
 	cluster.waitUntilReady()

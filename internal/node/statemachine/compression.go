@@ -16,7 +16,7 @@ const maxBundlingUtilizationPercent = 80
 func (m *Machine) newEncoder() *changeset.Encoder {
 	return &changeset.Encoder{ShouldBundle: func() bool {
 		assessment := m.replicator.GetAssessment()
-		return assessment.Self != nil && assessment.Self.UtilizationPercent < maxBundlingUtilizationPercent &&
+		return m.options.AlwaysBundles || assessment.Self != nil && assessment.Self.UtilizationPercent < maxBundlingUtilizationPercent &&
 			slices.ContainsFunc(assessment.Members, func(member placement.Member) bool {
 				return member.Incarnation != assessment.Self.Incarnation && !isLoopbackAddress(member.PeerAddress)
 			})

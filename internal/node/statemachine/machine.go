@@ -53,7 +53,10 @@ type Tuning struct {
 	SnapshotBytesPerSecond   int64
 	// MaxLogBytes caps the log that is retained for absent or slow members.
 	MaxLogBytes int64
-	Writer      writer.Options
+	// AlwaysBundles compresses large changes further at any load, and on loopback too. It is off because that saves only
+	// a network's bandwidth (journal/decisions/restore.md). Tests set it.
+	AlwaysBundles bool
+	Writer        writer.Options
 }
 
 // Options configures Open.
