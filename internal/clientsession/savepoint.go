@@ -107,12 +107,16 @@ func (s *Session) releaseSavepointLocks(ctx context.Context) {
 
 // ReleaseSavepoint handles statement, the RELEASE of the savepoint at index. s must be open unless IsSavepointLocal.
 func (s *Session) ReleaseSavepoint(ctx context.Context, index int, statement *query.Statement) error {
-	err := s.sendSavepointCommand(ctx, index, statement)
-	if err == nil {
-		s.savepoints.Release(index)
-		s.savepoints.sentCount = min(s.savepoints.sentCount, index)
+	if err := s.sendSavepointCommand(ctx, index, statement); err != nil {
+		return err
 	}
-	return err
+	former := s.savepoints.Get(index).settings
+	s.savepoints.Release(index)
+	s.savepoints.sentCount = min(s.savepoints.sentCount, index)
+	if former != nil && s.Settings.IsPostgres() && s.Settings.Current.IsReadOnly && !former.IsReadOnly { // The mode ends with its subtransaction.
+		return s.Settings.SetValue(settings.TransactionReadOnly, "off", true)
+	}
+	return nil
 }
 
 // RollBackTo is ReleaseSavepoint for ROLLBACK TO. It returns the marker of CreateSavepoint.
@@ -124,7 +128,7 @@ func (s *Session) RollBackTo(ctx context.Context, index int, statement *query.St
 	s.releaseTransactionLocks(restored.lockCount)
 	s.savepoints.sentCount, s.status, s.failure = min(s.savepoints.sentCount, index+1), StatusInBlock, nil
 	if s.Settings != nil {
-		s.Settings.Current = restored.settings
+		s.Settings.Current, s.failedModes = restored.settings, nil
 	}
 	return restored.marker, nil
 }

@@ -69,8 +69,8 @@ type Session struct {
 	// beginTime is the time of BEGIN or of the first call of an implicit transaction. It is zero before both.
 	beginTime time.Time
 	isolation service.Isolation
-	// isReadOnly is the access mode at the time of a failure, which undoes the settings.
-	isReadOnly bool
+	// failedModes is the result of ListModes at the time of a block's failure, which undoes the settings. It is nil otherwise.
+	failedModes []query.SettingChange
 	// transaction is nil unless the session is open.
 	transaction service.Transaction
 	// endCallbacks holds the arguments of OnTransactionEnd.
@@ -202,15 +202,15 @@ func (s *Session) End(isCommitted bool) {
 		s.Settings.EndTransaction(isCommitted)
 	}
 	s.status, s.failure, s.beginTime, s.Traits = StatusIdle, nil, time.Time{}, Traits{}
-	s.savepoints, s.key = savepoints{}, idempotencyKey{value: s.key.value[:0]}
+	s.savepoints, s.key, s.failedModes = savepoints{}, idempotencyKey{value: s.key.value[:0]}, nil
 	s.effects.settingChanges, s.effects.hasDrawnValue = nil, false
 }
 
 // Fail applies PostgreSQL's rule for any error: an implicit transaction ends, and a block accepts only its end or
 // ROLLBACK TO.
 func (s *Session) Fail(ctx context.Context) {
-	if s.status != StatusFailed {
-		s.isReadOnly = s.Settings.Current.IsReadOnly
+	if s.status != StatusIdle {
+		s.failedModes = s.ListModes()
 	}
 	switch {
 	case s.status == StatusIdle:

@@ -3,6 +3,7 @@ package clientsession
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"quorate/internal/postgres/settings"
 	"quorate/internal/query"
@@ -78,6 +79,9 @@ func (s *Session) ChangeSetting(change query.SettingChange) (err error) {
 	if change.IsReset && (change.Name == "" || change.Name == IdempotencyKeySetting) {
 		s.resetKey()
 	}
+	if err := s.pinModes(change); err != nil {
+		return err
+	}
 	previous := s.Settings.Current
 	switch {
 	case change.Name == IdempotencyKeySetting && change.IsReset:
@@ -118,13 +122,30 @@ func (s *Session) Discard() error {
 
 // ListModes returns the changes that give another transaction the modes of the current one.
 func (s *Session) ListModes() []query.SettingChange {
+	if s.failedModes != nil {
+		return s.failedModes
+	}
 	level, _ := s.Settings.GetValue(settings.TransactionIsolation)
-	if s.isolation != s.Settings.Current.Isolation { // A failure has undone the settings.
+	if s.isolation != s.Settings.Current.Isolation { // The default has changed since the transaction began.
 		level = [...]string{service.IsolationSerializable: "serializable", service.IsolationReadCommitted: "read committed"}[s.isolation]
 	}
-	isReadOnly := s.Settings.Current.IsReadOnly
-	if s.status == StatusFailed {
-		isReadOnly = s.isReadOnly
+	isDeferrable, _ := s.Settings.GetValue(settings.TransactionDeferrable)
+	return []query.SettingChange{
+		{Name: settings.TransactionIsolation, Value: level},
+		{Name: settings.TransactionReadOnly, Value: strconv.FormatBool(s.Settings.Current.IsReadOnly)},
+		{Name: settings.TransactionDeferrable, Value: isDeferrable},
 	}
-	return []query.SettingChange{{Name: settings.TransactionIsolation, Value: level}, {Name: settings.TransactionReadOnly, Value: strconv.FormatBool(isReadOnly)}}
+}
+
+// pinModes precedes change. In a block of a PostgreSQL database, a new default applies only to later transactions.
+func (s *Session) pinModes(change query.SettingChange) error {
+	if s.status != StatusInBlock || !s.Settings.IsPostgres() || change.Name != "" && !strings.HasPrefix(change.Name, settings.DefaultPrefix+"transaction_") {
+		return nil
+	}
+	for _, mode := range s.ListModes() {
+		if err := s.Settings.SetValue(mode.Name, mode.Value, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -18,6 +18,10 @@ func (p *parser) parseTransactionModes(command Command, prefix string) Command {
 			change.Value = "off"
 		case p.acceptSequence("ISOLATION", "LEVEL"):
 			change.Name, change.Value = prefix+settings.TransactionIsolation, p.parseIsolationLevel()
+		case p.isPostgres && p.acceptToken("DEFERRABLE"):
+			change.Name = prefix + settings.TransactionDeferrable
+		case p.isPostgres && p.acceptSequence("NOT", "DEFERRABLE"):
+			change.Name, change.Value = prefix+settings.TransactionDeferrable, "off"
 		case p.acceptToken(",", "DEFERRABLE"), p.acceptSequence("NOT", "DEFERRABLE"): // A read-only transaction never conflicts.
 			continue
 		default:
