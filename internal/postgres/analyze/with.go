@@ -20,20 +20,28 @@ const (
 	stateComplete
 )
 
+// withClause is the state that the elements of one WITH share.
+type withClause struct {
+	owner *scope
+	// completed holds the tables in an order in which each follows those it reads.
+	completed []*ir.CommonTable
+	// current is the element whose definition is being analyzed, or nil.
+	current *commonTableEntry
+}
+
 // commonTableEntry is an element of WITH in its scope.
 type commonTableEntry struct {
 	table *ir.CommonTable
 	node  *ast.CommonTableExpr
 	state commonTableState
-	// owner is the scope of the WITH clause, and completed its tables in an order in which each follows those it reads.
-	owner     *scope
-	completed *[]*ir.CommonTable
+	*withClause
 	// selfReferences holds the sources of the recursive term that read the table.
 	selfReferences []*ir.Source
 }
 
-func analyzeWith(s *scope, node *ast.WithClause) (completed []*ir.CommonTable) {
+func analyzeWith(s *scope, node *ast.WithClause) []*ir.CommonTable {
 	checkClauseCount(node.GetCtes(), "WITH queries")
+	with := &withClause{owner: s}
 	var entries []*commonTableEntry
 	for _, item := range node.GetCtes() {
 		definition := item.GetCommonTableExpr()
@@ -41,7 +49,7 @@ func analyzeWith(s *scope, node *ast.WithClause) (completed []*ir.CommonTable) {
 		if slices.ContainsFunc(entries, func(other *commonTableEntry) bool { return other.table.Name == definition.Ctename }) {
 			fail(sqlstate.DuplicateAlias, `WITH query name "%s" specified more than once`, definition.Ctename)
 		}
-		entries = append(entries, &commonTableEntry{node: definition, owner: s, completed: &completed, table: &ir.CommonTable{
+		entries = append(entries, &commonTableEntry{node: definition, withClause: with, table: &ir.CommonTable{
 			Name:              definition.Ctename,
 			IsMaterialized:    definition.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways,
 			IsNotMaterialized: definition.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever,
@@ -56,7 +64,7 @@ func analyzeWith(s *scope, node *ast.WithClause) (completed []*ir.CommonTable) {
 		}
 	}
 	s.commonTables = entries
-	return completed
+	return with.completed
 }
 
 func (entry *commonTableEntry) setColumns(columns []ir.Column) {
@@ -71,8 +79,8 @@ func (entry *commonTableEntry) setColumns(columns []ir.Column) {
 }
 
 func (entry *commonTableEntry) analyzeDefinition(mayBeRecursive bool) {
-	table, s := entry.table, entry.owner
-	entry.state = stateStarted
+	table, s, reader := entry.table, entry.owner, entry.current
+	entry.state, entry.current = stateStarted, entry
 	switch body := entry.node.Ctequery.GetSelectStmt(); {
 	case body == nil:
 		if s.parent.parent != nil || s.storedDepth > 0 {
@@ -90,7 +98,7 @@ func (entry *commonTableEntry) analyzeDefinition(mayBeRecursive bool) {
 	if !table.IsRecursive && (entry.node.SearchClause != nil || entry.node.CycleClause != nil) {
 		fail(sqlstate.SyntaxError, "WITH query is not recursive")
 	}
-	entry.state, *entry.completed = stateComplete, append(*entry.completed, table)
+	entry.state, entry.current, entry.completed = stateComplete, reader, append(entry.completed, table)
 }
 
 // findCommonTable returns a new source that reads the innermost common table with the given name, or nil.
@@ -112,6 +120,8 @@ func (entry *commonTableEntry) newSource() *ir.Source {
 	}
 	source := &ir.Source{Name: table.Name, CommonTable: table, Columns: slices.Clone(table.Columns)}
 	switch {
+	case entry.state != stateComplete && entry.current != entry:
+		fail(sqlstate.FeatureNotSupported, "mutual recursion between WITH items is not implemented")
 	case entry.state == stateStarted:
 		fail(sqlstate.InvalidRecursion, `recursive query "%s" does not have the form non-recursive-term UNION [ALL] recursive-term`, table.Name)
 	case entry.state == stateRecursiveTerm:

@@ -84,7 +84,31 @@ func convertPointInTime(c *Call, value int64, source, target *types.Type) (int64
 	return date, nil
 }
 
+// The helpers that convert an operand of a comparison with a time of another type. Unlike the casts, they do not fail.
+var (
+	WidenDateToTimestamp        = newHelper(15810, "widen_date_to_timestamp", Function{IsStrict: true})
+	WidenDateToTimestamptz      = newHelper(15811, "widen_date_to_timestamptz", Function{IsStrict: true, Volatility: Stable})
+	WidenTimestampToTimestamptz = newHelper(15812, "widen_timestamp_to_timestamptz", Function{IsStrict: true, Volatility: Stable})
+)
+
+// defineWidening makes f convert a value beyond the range of target to one between that range and infinity.
+func defineWidening(f *Function, source, target *types.Type) {
+	f.ArgumentTypes = []*types.Type{source}
+	f.Scalar = func(c *Call, a []Value) (Value, error) {
+		switch converted, err := convertPointInTime(c, a[0].Integer(), source, target); {
+		case err == nil:
+			return query.NewInteger(converted), nil
+		case a[0].Integer() < 0:
+			return query.NewInteger(datetime.MinTimestamp + 1), nil
+		}
+		return query.NewInteger(datetime.MaxTimestamp - 1), nil
+	}
+}
+
 func (t *table) addTimeConversions() {
+	defineWidening(WidenDateToTimestamp, types.Date, types.Timestamp)
+	defineWidening(WidenDateToTimestamptz, types.Date, types.Timestamptz)
+	defineWidening(WidenTimestampToTimestamptz, types.Timestamp, types.Timestamptz)
 	for _, cast := range t.casts {
 		switch source, target := cast.Source, cast.Target; {
 		case isPointInTime(source) && isPointInTime(target):

@@ -48,6 +48,8 @@ type Relation struct {
 	HasRowSecurity bool `json:"has_row_security,omitempty"`
 	// IsUnlogged has no effect.
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
+	// ClusterIndex is the index that CLUSTER last named, which may have been dropped since, or 0. It has no effect.
+	ClusterIndex OID `json:"cluster_index,omitempty"`
 	// CommitAction is empty, or for a temporary table with ON COMMIT a value of the setting settings.TemporarySchema.
 	CommitAction string `json:"commit_action,omitempty"`
 	// Parents holds the tables that this one inherits from, or the one whose partition it is.

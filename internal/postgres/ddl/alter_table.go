@@ -67,6 +67,12 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 			setUnlogged(c, table, action.Subtype == ast.AlterTableType_AT_SetUnLogged)
 			return
 		}
+	case ast.AlterTableType_AT_ClusterOn:
+		setClusterIndex(c, table, resolveClusterIndex(c, table, action.Name))
+		return
+	case ast.AlterTableType_AT_DropCluster:
+		setClusterIndex(c, table, 0)
+		return
 	case ast.AlterTableType_AT_SetTableSpace:
 		checkTablespace(action.Name)
 		return
@@ -134,9 +140,7 @@ func applyAction(c *change, table *catalog.Relation, action *ast.AlterTableCmd) 
 		c.editRelation(table.OID, func(table *catalog.Relation) {
 			table.HasRowSecurity = action.Subtype == ast.AlterTableType_AT_EnableRowSecurity
 		})
-	case ast.AlterTableType_AT_ClusterOn:
-		checkClusterIndex(c, table, action.Name)
-	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DropCluster, ast.AlterTableType_AT_NoForceRowSecurity:
+	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_NoForceRowSecurity:
 	default:
 		refuse("ALTER TABLE with the action " + name)
 	}

@@ -123,17 +123,38 @@ func analyzeTables(c *change, statement *ast.VacuumStmt) string {
 	return map[bool]string{false: "ANALYZE", true: "VACUUM"}[statement.IsVacuumcmd]
 }
 
-// clusterTable changes nothing, because the primary key or the order of insertion orders a table.
+// clusterTable only records the index, because the primary key or the order of insertion orders a table.
 func clusterTable(c *change, statement *ast.ClusterStmt) string {
-	if statement.Relation != nil {
-		checkClusterIndex(c, c.findRelation(statement.Relation, false), statement.Indexname)
+	if statement.Relation == nil {
+		return "CLUSTER"
+	}
+	switch table := c.findRelation(statement.Relation, false); {
+	case statement.Indexname == "" && c.Scope.FindRelationByOID(table.ClusterIndex) == nil:
+		fail(sqlstate.UndefinedObject, `there is no previously clustered index for table "%s"`, table.Name)
+	case statement.Indexname == "":
+	case table.Partitioning != nil:
+		resolveClusterIndex(c, table, statement.Indexname)
+	default:
+		setClusterIndex(c, table, resolveClusterIndex(c, table, statement.Indexname))
 	}
 	return "CLUSTER"
 }
 
-func checkClusterIndex(c *change, table *catalog.Relation, name string) {
-	if name != "" && !slices.ContainsFunc(c.Scope.ListIndexes(table.OID), func(index *catalog.Relation) bool { return index.Name == name }) {
-		fail(sqlstate.UndefinedObject, `index "%s" for table "%s" does not exist`, name, table.Name)
+func resolveClusterIndex(c *change, table *catalog.Relation, name string) catalog.OID {
+	for _, index := range c.Scope.ListIndexes(table.OID) {
+		if index.Name == name {
+			refuseIf(index.Index.Predicate != nil, "clustering on a partial index")
+			return index.OID
+		}
+	}
+	fail(sqlstate.UndefinedObject, `index "%s" for table "%s" does not exist`, name, table.Name)
+	return 0
+}
+
+func setClusterIndex(c *change, table *catalog.Relation, index catalog.OID) {
+	refuseIf(table.Partitioning != nil, "marking an index of a partitioned table as clustered")
+	if table.ClusterIndex != index {
+		c.editRelation(table.OID, func(table *catalog.Relation) { table.ClusterIndex = index })
 	}
 }
 

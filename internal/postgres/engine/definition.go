@@ -117,6 +117,14 @@ func (e *Executor) fillTable(result ddl.Result) (rowCount int64, err error) {
 	return e.runNode(result.Insert, nil)
 }
 
+// GetUnfinishedTable implements introspect.Session.
+func (e *Executor) GetUnfinishedTable() catalog.OID {
+	if table := e.names.scope.FindRelationByOID(e.filledTable); table != nil && table.Materialization == nil {
+		return table.OID
+	}
+	return 0
+}
+
 func (e *Executor) addDefinitionEffects(result ddl.Result) {
 	if len(result.Notices)+len(result.SettingChanges) > 0 {
 		effects := e.getEffects()

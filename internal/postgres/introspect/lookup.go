@@ -177,7 +177,7 @@ func findRows(c *builtin.Call, table *systemTable, keyIndex int, value query.Val
 		sought := newHashKey(value)
 		return append(builtIns, slices.DeleteFunc(b.rows, func(row []query.Value) bool { return newHashKey(row[keyIndex]) != sought })...), b.err
 	}
-	key := cacheKey{table: table.OID, database: b.scope.OID, catalogVersion: session.GetCatalog().Version}
+	key := cacheKey{table: table.OID, database: b.scope.OID, catalogVersion: session.GetCatalog().Version, unfinishedTable: session.GetUnfinishedTable()}
 	if table.Schema == catalog.InformationSchemaOID {
 		key.actor, key.temporarySchema = b.scope.Actor.GetKey(), b.scope.TemporarySchema
 	}
@@ -202,6 +202,7 @@ type cacheKey struct {
 	catalogVersion    uint64
 	searchPath, actor string
 	temporarySchema   catalog.OID
+	unfinishedTable   catalog.OID
 	formats           types.Settings
 }
 

@@ -2,6 +2,7 @@ package introspect
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"quorate/internal/postgres/builtin"
@@ -29,8 +30,10 @@ func init() {
 	define("pg_type", onCatalog, addTypes)
 	define("pg_enum", onCatalog, func(b *builder) {
 		for _, enum := range listObjects[*catalog.UserType](b) {
-			for _, label := range enum.Labels {
-				b.addRow("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", float64(float32(label.Position)), "enumlabel", query.NewText(label.Name))
+			// Like PostgreSQL, it renumbers the labels once the precision of real cannot tell their order.
+			usesRanks := slices.ContainsFunc(enum.Labels, func(label catalog.EnumLabel) bool { return float64(float32(label.Position)) != label.Position })
+			for index, label := range enum.Labels {
+				b.addRow("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", selectValue(usesRanks, float64(index+1), label.Position), "enumlabel", query.NewText(label.Name))
 			}
 		}
 	})

@@ -136,8 +136,11 @@ func (b *builder) formatACL(object catalog.Securable, acl catalog.ACL) query.Val
 	return formatGrants(b.scope, object.GetHeader().GetOwner(), acl)
 }
 
-// hideObjects applies the rules of information_schema, which omits what the session has no privilege on.
+// hideObjects omits the table of a running CREATE TABLE AS, and in information_schema what the session has no privilege on.
 func (b *builder) hideObjects() {
+	if unfinished := b.session.GetUnfinishedTable(); unfinished != 0 {
+		b.objects = slices.DeleteFunc(b.objects, func(object catalog.Object) bool { return object.GetHeader().OID == unfinished })
+	}
 	if b.table.Schema != catalog.InformationSchemaOID {
 		return
 	}

@@ -177,10 +177,11 @@ func addIndexes(b *builder) {
 				expressions = append(expressions, key.Expression.SQL)
 			}
 		}
-		constraint := b.scope.FindRelationByOID(definition.Table).FindIndexConstraint(index.OID)
+		table := b.scope.FindRelationByOID(definition.Table)
+		constraint := table.FindIndexConstraint(index.OID)
 		b.addRow("indexrelid", index.OID, "indrelid", definition.Table, "indnatts", len(attributes), "indnkeyatts", len(definition.Keys),
 			"indisunique", definition.IsUnique, "indisprimary", definition.IsPrimary, "indisexclusion", definition.Operators != nil, "indimmediate", constraint == nil || !constraint.IsDeferrable,
-			"indnullsnotdistinct", definition.HasEqualNulls, "indisvalid", true, "indisready", true,
+			"indnullsnotdistinct", definition.HasEqualNulls, "indisvalid", true, "indisready", true, "indisclustered", table.ClusterIndex == index.OID,
 			"indislive", true, "indkey", append(columns, definition.IncludedColumns...), "indcollation", collations, "indclass", classes,
 			"indoption", options, "indexprs", strings.Join(expressions, expressionSeparator))
 		if definition.Predicate != nil {

@@ -20,6 +20,8 @@ type Session interface {
 	GetCatalog() *catalog.Catalog
 	GetSettings() *query.Settings
 	GetProcessID() int64
+	// GetUnfinishedTable returns the table whose CREATE TABLE AS runs the query, or 0.
+	GetUnfinishedTable() catalog.OID
 	AddWarning(message string)
 	// QueryRow returns the first row of a query in SQLite's dialect, or nil.
 	QueryRow(sql string, parameters ...query.Value) ([]query.Value, error)

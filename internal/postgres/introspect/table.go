@@ -67,7 +67,7 @@ func define(name string, dependency dependency, addRows func(b *builder)) {
 // emptyViews lists the views of objects that cannot exist. Any other view without a generator is refused, and any
 // such table is empty.
 var emptyViews = strings.Fields(`pg_group pg_policies pg_rules
-	pg_available_extension_versions pg_prepared_xacts pg_seclabels pg_user_mappings pg_stats pg_stats_ext pg_stats_ext_exprs
+	pg_available_extension_versions pg_prepared_xacts pg_seclabels pg_user_mappings pg_stats_ext pg_stats_ext_exprs
 	transforms column_options foreign_data_wrapper_options foreign_data_wrappers foreign_server_options foreign_servers
 	foreign_table_options foreign_tables user_mapping_options user_mappings`)
 

@@ -106,7 +106,7 @@ func restateTimeComparison(call *ir.Call) []ir.Expr {
 	if column := ir.AsColumn(narrow); column != nil && column.Type == types.Date && (name == "=" || isIndexKeyAnywhere(column)) {
 		return append(terms, newComparison(dateBoundOperators[name], narrow, optimize.CastTime(wide, types.Date)))
 	}
-	// The comparison itself accepts a date beyond the range of timestamps, so a stored date is cast only for a join.
+	// The conversion pays only where it allows a join or an index search.
 	if name == "=" || ir.AsColumn(wide) != nil && (ir.AsColumn(narrow) == nil || isIndexKeyAnywhere(ir.AsColumn(wide))) {
 		return []ir.Expr{newComparison(name, optimize.CastTime(narrow, wide.GetType().Type), wide)}
 	}

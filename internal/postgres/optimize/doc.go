@@ -4,6 +4,7 @@
 //   - It simplifies conditions, also with the values of their guards.
 //   - It turns an outer join into an inner one if a later condition rejects its nulls.
 //   - It copies a restriction across an equality, and into a subquery.
+//   - It tests a NOT EXISTS before a semi-join on whose rows it does not depend.
 //   - It turns EXISTS into IN, or IN into EXISTS, so that the more selective side is read first.
 //   - It removes the partial indexes that a query cannot use from Source.Indexes.
 //

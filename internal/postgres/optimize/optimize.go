@@ -40,6 +40,9 @@ func Rewrite(statement *ir.Statement, oracle Oracle) {
 	for _, b := range blocks { // No guard may depend on the value of another, so these are all presented first.
 		b.simplifyConditions(oracle)
 	}
+	for _, b := range blocks {
+		b.hoistAntiJoins()
+	}
 	for _, b := range slices.Backward(blocks) { // A block passes restrictions to its subqueries.
 		for _, item := range b.from {
 			reduceOuterJoins(item, listRejectedSources(*b.where))

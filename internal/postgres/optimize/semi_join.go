@@ -71,6 +71,40 @@ func (b *block) chooseSemiJoins() {
 	}
 }
 
+// hoistAntiJoins copies to b each NOT EXISTS of a semi-join that does not read the semi-join's sources. If it is false,
+// the subquery would evaluate it for each of its rows. The original stays, since other expressions can share the subquery.
+func (b *block) hoistAntiJoins() {
+	terms := ir.SplitConjunction(*b.where)
+	var hoisted []ir.Expr
+	for _, term := range terms {
+		if subquery := asSemiJoin(term); subquery != nil {
+			inner := subquery.Source.Query.Select
+			for _, condition := range ir.SplitConjunction(inner.Where) {
+				if isPlainAntiJoin(condition) && !ir.GetUsage(condition).References(ir.ListSources(inner.From...)...) {
+					hoisted = append(hoisted, condition)
+				}
+			}
+		}
+	}
+	if hoisted != nil {
+		*b.where = ir.NewLogical(ir.And, append(hoisted, terms...)...)
+	}
+}
+
+// isPlainAntiJoin reports whether term is a NOT EXISTS that reads one table. Copies of nested ones would multiply.
+func isPlainAntiJoin(term ir.Expr) bool {
+	negation, isLogical := term.(*ir.Logical)
+	if !isLogical || negation.Operator != ir.Not {
+		return false
+	}
+	subquery := asSemiJoin(negation.Operands[0])
+	if subquery == nil || subquery.Kind != ir.SubqueryExists {
+		return false
+	}
+	sources := subquery.Source.Query.GetUsage().Sources
+	return len(sources) == 1 && sources[0].IsTable()
+}
+
 // asSemiJoin returns nil unless term is an EXISTS or an ANY whose subquery only joins and filters.
 func asSemiJoin(term ir.Expr) *ir.Subquery {
 	subquery, isSubquery := term.(*ir.Subquery)

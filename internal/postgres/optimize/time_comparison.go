@@ -11,9 +11,20 @@ import (
 // TimeTypes lists the types whose mixed comparisons convert an operand to the later of the two.
 var TimeTypes = []*types.Type{types.Date, types.Timestamp, types.Timestamptz}
 
-// CastTime converts value to another of TimeTypes.
+// CastTime converts value to another of TimeTypes, for a comparison with a value of that type. The result may lie
+// beyond the range of target, so nothing else may use it.
 func CastTime(value ir.Expr, target *types.Type) ir.Expr {
-	return &ir.Cast{Typed: ir.NewTyped(target), Operand: value, Method: ir.CastFunction, Function: builtin.FindCast(value.GetType().Type, target).Function}
+	source := value.GetType().Type
+	cast := &ir.Cast{Typed: ir.NewTyped(target), Operand: value, Method: ir.CastFunction, Function: builtin.FindCast(source, target).Function}
+	switch {
+	case source == types.Date && target == types.Timestamp:
+		cast.Function = builtin.WidenDateToTimestamp
+	case source == types.Date:
+		cast.Function = builtin.WidenDateToTimestamptz
+	case target == types.Timestamptz:
+		cast.Function = builtin.WidenTimestampToTimestamptz
+	}
+	return cast
 }
 
 // UnifyTimeTypes returns a comparison of two different time types as a native one, and any other call as it is.

@@ -34,3 +34,27 @@ SELECT 'missing'::regclass;
 -- refused
 SELECT * FROM pg_stat_bgwriter;
 SELECT state, backend_type, datname = current_database(), usename = current_user FROM pg_stat_activity WHERE pid = pg_backend_pid();
+-- CLUSTER records its index.
+CREATE TABLE clustered (id integer PRIMARY KEY, total integer);
+CREATE INDEX clustered_total ON clustered (total);
+CREATE INDEX clustered_partial ON clustered (total) WHERE id > 0;
+CREATE VIEW clustering AS SELECT indexrelid::regclass::text FROM pg_index WHERE indisclustered;
+CLUSTER clustered;
+CLUSTER clustered USING clustered_partial;
+CLUSTER clustered USING clustered_pkey;
+TABLE clustering;
+ALTER TABLE clustered CLUSTER ON clustered_total;
+ALTER TABLE clustered ALTER total TYPE numeric;
+CREATE TABLE clustered_copy (LIKE clustered INCLUDING ALL);
+CLUSTER clustered;
+TABLE clustering;
+ALTER TABLE clustered SET WITHOUT CLUSTER;
+TABLE clustering;
+-- The query of CREATE TABLE AS does not see the new table.
+CREATE TABLE listed_tables AS SELECT tablename::text FROM pg_tables WHERE tablename LIKE 'listed%';
+SELECT tablename FROM pg_tables WHERE tablename LIKE 'listed%';
+CREATE TABLE listed_classes AS SELECT relname::text FROM pg_class WHERE relname = 'listed_classes';
+-- The sort order of an enum stays distinct beyond the precision of real.
+CREATE TYPE crowded AS ENUM ('first', 'last');
+DO $$ BEGIN FOR number IN 1..30 LOOP EXECUTE format('ALTER TYPE crowded ADD VALUE %L BEFORE ''last''', 'label' || number); END LOOP; END $$;
+SELECT count(DISTINCT enumsortorder), array_agg(enumlabel ORDER BY enumsortorder, enumlabel DESC) FROM pg_enum WHERE enumtypid = 'crowded'::regtype;

@@ -10,18 +10,24 @@ INSERT INTO counters VALUES (1, 0, 0);
 CREATE FUNCTION count_call(integer) RETURNS integer LANGUAGE sql AS 'UPDATE counters SET calls = calls + 1 WHERE id = $1 RETURNING calls';
 -- differs
 UPDATE counters SET total = count_call(id);
-ALTER TABLE counters CLUSTER ON counters_pkey;
+-- The catalog describes Quorate's own storage.
 -- differs
-SELECT indisclustered FROM pg_index WHERE indrelid = 'counters'::regclass;
-ANALYZE counters;
+SELECT reltoastrelid <> 0 FROM pg_class WHERE relname = 'labels';
+CREATE TABLE former_files AS SELECT oid, relfilenode FROM pg_class WHERE relname = 'counters_pkey';
+REINDEX TABLE counters;
 -- differs
-SELECT count(*) FROM pg_stats WHERE tablename = 'counters';
-BEGIN DEFERRABLE;
+SELECT pg_class.relfilenode = former_files.relfilenode FROM pg_class JOIN former_files USING (oid);
+CREATE SEQUENCE cached CACHE 10;
+SELECT nextval('cached');
 -- differs
-SHOW transaction_deferrable;
-SAVEPOINT before_read_only;
-SET TRANSACTION READ ONLY;
-RELEASE before_read_only;
+SELECT last_value, log_cnt > 0 FROM cached;
+CREATE TABLE _labels (id integer);
+-- differs
+SELECT typname FROM pg_type WHERE oid = 'labels[]'::regtype;
+-- An error makes PostgreSQL forget the modes of BEGIN.
+BEGIN READ ONLY;
+SELECT 1 / 0;
+ROLLBACK AND CHAIN;
 -- differs
 SHOW transaction_read_only;
 ROLLBACK;

@@ -20,3 +20,5 @@ CREATE TYPE leg AS (origin place);
 -- refused
 SELECT origin FROM jsonb_populate_record(ROW(ROW('a', 3))::leg, '{"origin": {"port": "b"}}');
 SELECT (origin).port FROM jsonb_populate_record(NULL::leg, '{"origin": {"port": "b"}}');
+-- refused
+SELECT count(*) FROM pg_stats;

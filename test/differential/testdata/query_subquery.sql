@@ -71,3 +71,21 @@ WITH s AS (SELECT nextval('numbers') AS x) SELECT a.x, b.x, a.x FROM s a, s b;
 SELECT count(*) FROM (SELECT nextval('numbers') AS x FROM customers) s WHERE x % 2 = 0;
 SELECT nextval('numbers') AS x FROM customers ORDER BY x DESC;
 SELECT CASE nextval('numbers') WHEN 0 THEN 0 WHEN 1 THEN 1 ELSE currval('numbers') END;
+-- A date beyond the range of timestamps lies between the last one and infinity.
+CREATE TABLE far_dates (day date);
+CREATE TABLE far_times (local_time timestamp PRIMARY KEY, instant timestamptz UNIQUE);
+INSERT INTO far_dates VALUES ('2020-01-01'), ('300000-01-01'), ('infinity'), ('4714-11-24 BC'), (NULL);
+INSERT INTO far_times VALUES ('2020-01-01', '2020-01-01'), ('294276-12-31 23:00', '294276-12-30'), ('infinity', 'infinity');
+SET timezone = 'Asia/Tokyo';
+SELECT day, day IN (SELECT local_time FROM far_times), day NOT IN (SELECT instant FROM far_times) FROM far_dates;
+SELECT day FROM far_dates WHERE day IN (SELECT local_time FROM far_times);
+SELECT day, local_time FROM far_dates JOIN far_times ON day + 0 = local_time;
+SELECT day, local_time FROM far_dates JOIN far_times ON (day, 1) < (instant, 0);
+SELECT local_time FROM far_times WHERE local_time < date '300000-01-01';
+SET timezone = 'America/Denver';
+SELECT local_time FROM far_times WHERE local_time IN (SELECT instant FROM far_times);
+RESET timezone;
+-- The inner NOT EXISTS reads only the outermost query.
+SELECT day FROM far_dates WHERE EXISTS (SELECT FROM far_times WHERE local_time > day AND NOT EXISTS (SELECT FROM far_times WHERE local_time = day));
+SELECT day, is_found FROM (SELECT day, EXISTS (SELECT FROM far_times WHERE NOT EXISTS (SELECT FROM far_times WHERE local_time = day)) AS is_found FROM far_dates) AS tested WHERE is_found;
+DELETE FROM far_dates WHERE day IN (SELECT far_dates.day FROM far_times WHERE NOT EXISTS (SELECT FROM far_times WHERE local_time = day)) RETURNING day;

@@ -92,3 +92,4 @@ SELECT id FROM jobs a WHERE EXISTS (SELECT FROM jobs b WHERE a.state = b.state A
 SELECT count(*) FROM jobs a, LATERAL (SELECT id FROM jobs b WHERE a.state = b.state AND a.id = b.id + b.priority) s;
 UPDATE jobs a SET priority = (SELECT count(*) FROM jobs b WHERE a.state = b.state AND a.id = b.id + b.priority);
 SELECT count(*) FROM b WHERE EXISTS (SELECT FROM flagged a WHERE a.id BETWEEN b.id AND b.id + 1 AND a.flag = 1);
+SELECT count(*) FROM a JOIN keyed ON keyed.rank = a.id WHERE EXISTS (SELECT FROM flagged WHERE flag = keyed.rank % 2 AND NOT EXISTS (SELECT FROM jobs WHERE jobs.id = a.id));
