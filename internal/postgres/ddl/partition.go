@@ -80,8 +80,10 @@ func checkAttachedColumns(table, parent *catalog.Relation) {
 		}
 	}
 	checkInheritedDefinitions(table, parent)
-	for _, inherited := range parent.ListColumns() {
-		column := table.FindColumn(inherited.Name)
+	columns := table.ListColumns()
+	for index, inherited := range parent.ListColumns() {
+		column := columns[index]
+		refuseIf(column.Name != inherited.Name, "attaching a table whose columns are in another order than the parent's") // A partition takes that order.
 		refuseIf(column.IsNotNull != inherited.IsNotNull, "a NOT NULL constraint that only a partition has")
 		refuseIf(!column.Generated.HasSameText(inherited.Generated), "a generation expression that only a partition has")
 	}

@@ -59,6 +59,8 @@ func checkReferencedPersistence(c *change, table, parent *catalog.Relation) {
 		fail(sqlstate.InvalidTableDefinition, "constraints on unlogged tables may reference only permanent or unlogged tables")
 	case !isTemporary && !table.IsUnlogged && (parent.IsUnlogged || c.Scope.IsTemporary(parent)):
 		fail(sqlstate.InvalidTableDefinition, "constraints on permanent tables may reference only permanent tables")
+	case parent.CommitAction == settings.CommitDeletesRows && table.CommitAction == "":
+		fail(sqlstate.FeatureNotSupported, "unsupported ON COMMIT and foreign key combination")
 	}
 }
 

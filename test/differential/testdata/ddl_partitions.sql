@@ -90,7 +90,8 @@ SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER B
 CREATE TABLE measurement (city varchar NOT NULL, value int) PARTITION BY LIST (city);
 CREATE TABLE first_city PARTITION OF measurement FOR VALUES IN (1, 'one');
 CREATE TABLE again PARTITION OF measurement FOR VALUES IN ('one');
-CREATE TABLE second_city (value int, city varchar NOT NULL);
+CREATE TABLE second_city (dropped int, city varchar NOT NULL, value int);
+ALTER TABLE second_city DROP dropped;
 ALTER TABLE ONLY measurement ATTACH PARTITION second_city FOR VALUES IN ('two', NULL);
 CREATE INDEX by_value ON ONLY measurement (value);
 CREATE INDEX first_by_value ON first_city (value);
@@ -131,7 +132,8 @@ ALTER TABLE visits_first ENABLE TRIGGER ALL;
 -- Each partition has its own defaults.
 CREATE TABLE stay (city int, nights int DEFAULT 1, code serial) PARTITION BY LIST (city);
 CREATE TABLE stay_first PARTITION OF stay FOR VALUES IN (1);
-CREATE TABLE stay_second (code int NOT NULL DEFAULT 0, nights int, city int DEFAULT 2);
+CREATE TABLE stay_second (dropped int, city int DEFAULT 2, nights int, code int NOT NULL DEFAULT 0);
+ALTER TABLE stay_second DROP dropped;
 ALTER TABLE stay ATTACH PARTITION stay_second FOR VALUES IN (2);
 ALTER TABLE ONLY stay ALTER nights SET DEFAULT 5;
 INSERT INTO stay_second DEFAULT VALUES RETURNING city, nights, code;
@@ -150,3 +152,8 @@ ALTER TABLE stay ADD guests int DEFAULT 2, ALTER guests SET DEFAULT 3, ALTER cod
 ALTER TABLE stay ALTER guests TYPE bigint;
 SELECT table_name, column_name, column_default FROM information_schema.columns WHERE table_name LIKE 'stay%' ORDER BY 1, 2;
 SELECT * FROM stay ORDER BY code;
+-- The values of an INSERT without column names would change places.
+CREATE TABLE transfers (payer integer, payee integer) PARTITION BY LIST (payer);
+CREATE TABLE swapped_transfers (payee integer, payer integer);
+-- refused
+ALTER TABLE transfers ATTACH PARTITION swapped_transfers DEFAULT;

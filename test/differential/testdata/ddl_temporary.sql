@@ -93,3 +93,7 @@ NOTIFY first, 'payload';
 SELECT pg_notify('first', NULL);
 SELECT pg_notify('', 'x');
 SELECT pg_notify('first', repeat('x', 8000));
+-- Each commit would have to delete referenced rows.
+CREATE TEMP TABLE emptied_parent (id integer PRIMARY KEY) ON COMMIT DELETE ROWS;
+CREATE TEMP TABLE kept_child (parent_id integer REFERENCES emptied_parent);
+CREATE TEMP TABLE emptied_child (parent_id integer REFERENCES emptied_parent) ON COMMIT DELETE ROWS;
