@@ -17,7 +17,7 @@ an unknown key at or below it. Safety compares key times only with each other, s
 | Which keys? | An explicit prefix, and exactly 13 digits | Every UUIDv7: applications that reuse an entity's old ID as a key would be refused after the upgrade. Any number: seconds in place of milliseconds would work until the first eviction |
 | The time of an evicted block | A marker record at the start of the next block, and two numbers in the directory's 16 spare bytes. 0.5.0 reads both, so no version gate is needed | A time in each directory entry or record changes the format |
 | When does a key count? | At its admission | When its result is stored: a backup can hold half of a batched statement |
-| A restore | The backup's trailer has the greatest key time. A restore from the archive goes through the same file | The restoring node's clock misses a client that was ahead, and is now only the fallback for scripts and foreign files. Adding a minute to it refuses every new key for that minute. The reserved bytes of SQLite's header would need no plumbing, but must be zero |
+| A restore | The backup's trailer has the greatest key time. An archive has no keys, so the directory of the results has a copy of that time, rounded up to 100 ms ([timed-key-archive](../bugs/timed-key-archive.md)) | The restoring node's clock misses a client that was ahead, and is now only the fallback for scripts and foreign files. Adding a minute to it refuses every new key for that minute. The reserved bytes of SQLite's header would need no plumbing, but must be zero |
 | The Go client on a host with a wrong clock | After a prompt refusal of a first attempt, it uses keys without a time for a minute. Those have the protection of 0.5.0 | Failing makes the clock a new cause of outages. The server's `Date` header is unknown at the first write, and does not help after a restore |
 
 A forwarding node treated a late retry at a commit as "not committed, repeat it", which is right only for its own mark. It now passes the refusal of a timed key on.

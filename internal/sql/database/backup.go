@@ -21,7 +21,8 @@ func (d *Database) OpenBackup() (backup.Image, error) {
 		return backup.Image{}, err
 	}
 	pages, err := d.openCompactPages(version)
-	maxKeyTime, keyError := idempotency.ReadMaxKeyTime(version, idempotency.Region{Space: IdempotencySpace})
+	maxKeyTime, keyError := idempotency.ReadMaxKeyTime(version,
+		idempotency.Region{Space: IdempotencySpace}, idempotency.Region{Space: SystemSpace, DirectoryPage: ResultsPage})
 	if err = cmp.Or(err, keyError); err != nil {
 		version.Release()
 		return backup.Image{}, err

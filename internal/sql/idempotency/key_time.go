@@ -13,6 +13,10 @@ import (
 // keyTimesOffset is the position of keyTimes in the directory page, after the last possible block.
 const keyTimesOffset = pagestore.PageSize - 16
 
+// archivedTimeStep is the precision, in milliseconds, of the copy of keyTimes.maximum in the directory of the results, which an
+// archive holds. The copy is rounded up, so that few batches change that page.
+const archivedTimeStep = 100
+
 type keyTimes struct {
 	// Invariant: watermark <= maximum, which is at least the time of every key that was ever admitted.
 	watermark, maximum uint64
@@ -28,9 +32,13 @@ func (k keyTimes) encodeInto(directoryPage []byte) {
 }
 
 // ReadMaxKeyTime returns a bound on the time of every timed key whose write is in version, or 0 if there was none.
-func ReadMaxKeyTime(version pageReader, keys Region) (uint64, error) {
+// A version that was restored from an archive has results, but no keys.
+func ReadMaxKeyTime(version pageReader, keys, results Region) (uint64, error) {
 	page := make([]byte, pagestore.PageSize)
 	err := version.ReadPage(keys.Space, keys.DirectoryPage, page)
+	if err == nil && decodeKeyTimes(page).maximum == 0 {
+		err = version.ReadPage(results.Space, results.DirectoryPage, page)
+	}
 	return decodeKeyTimes(page).maximum, err
 }
 
@@ -41,6 +49,9 @@ func (t *Table) GetWatermark() uint64 { return t.keys.times.watermark }
 func (t *Table) AdmitKeyTime(keyTime uint64) {
 	if keyTime > t.keys.times.maximum {
 		t.keys.times.maximum, t.keys.isDirectoryDirty = keyTime, true
+	}
+	if keyTime > t.results.times.maximum {
+		t.results.times.maximum, t.results.isDirectoryDirty = (keyTime+archivedTimeStep-1)/archivedTimeStep*archivedTimeStep, true
 	}
 }
 
