@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,24 +28,30 @@ func TestRestoreRefusesAnOutdatedHistory(t *testing.T) {
 			f.logChangeWithOffset(clockOffset)
 			require.NoError(t, later.PutSegment(t.Context(), f.entries[len(f.entries)-1:], new(ChangeMeter), false))
 		}
-		restoreHistory := func(prefix string, target Target) error {
-			_, err := f.restoreFromArchives(prefix, target, archives...)
-			return err
+		expectState := func(expectedIndex int, prefix string, target Target, archives ...*Archive) {
+			t.Helper()
+			if digest, err := f.restoreFromArchives(prefix, target, archives...); err != nil || digest != f.digests[expectedIndex] {
+				t.Errorf("%s in %d archives: error = %v, expected the state at index %d", target, len(archives), err, expectedIndex)
+			}
 		}
-		if err := restoreHistory("", Target{Time: getTime(4)}); !strings.Contains(fmt.Sprint(err), "disagree") {
-			t.Errorf("isOtherArchive = %t: error = %v, expected a refusal", isOtherArchive, err)
+		expectRefusal := func(reason string, target Target, archives ...*Archive) {
+			t.Helper()
+			if _, err := f.restoreFromArchives("", target, archives...); !strings.Contains(fmt.Sprint(err), reason) {
+				t.Errorf("%s in %d archives: error = %v, expected %q", target, len(archives), err, reason)
+			}
 		}
-		slices.Reverse(archives) // The outdated one becomes --archive-url.
-		if digest, err := f.restoreFromArchives("", Target{}, archives...); err == nil && digest != f.digests[3] || isOtherArchive && !strings.Contains(fmt.Sprint(err), "disagree") {
-			t.Errorf("isOtherArchive = %t: error = %v, expected the latest state or a refusal", isOtherArchive, err)
+		expectRefusal("disagree", Target{Time: getTime(4)}, archives...)
+		if isOtherArchive {
+			expectRefusal("no complete checkpoint", Target{}, archives...) // No entry links the two archives.
+			expectRefusal("disagree", Target{}, archives[1], archives[0])  // The outdated one is --archive-url.
+		} else {
+			expectState(3, "", Target{}, archives...) // The successor names its predecessor, so no clock decides which is the latest.
 		}
-		slices.Reverse(archives)
 		for _, target := range []Target{{}, {Time: getTime(4)}} {
-			_, err := f.restoreFromArchives(f.history.ID.String(), target, f.history.archive)
-			require.NoError(t, err)
+			expectState(1, f.history.ID.String(), target, f.history.archive)
 		}
-		require.NoError(t, restoreHistory("", Target{Time: getTime(3)}))
-		require.NoError(t, restoreHistory("", Target{Index: 1}))
+		expectState(1, "", Target{Time: getTime(3)}, archives...)
+		expectState(1, "", Target{Index: 1}, archives...)
 	}
 }
 
