@@ -1,6 +1,6 @@
 # core-33: the deployment files and real S3 were never run
 
-Status: partly open
+Status: no defect found
 
 - **Finder:** a model's review of the journal, the docs and the tests.
 - **Symptom:** none; it is a gap in the testing.

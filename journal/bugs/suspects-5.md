@@ -11,5 +11,5 @@ Status: closed
 - **Test:** `TestReimagedHostsWithBootstrapExpectServeNothing`, an expected failure.
 
 **Closed in 0.6.0:** `serve` refuses the flag unless every `--join` address is a loopback address or `localhost`, and `quorate init` waits for its nodes.
-Names are not resolved, because the result can change between starts. The loopback case and a standalone node keep the behavior by design, so the expected
-failure was removed. `TestAutomaticBootstrapNeedsLoopbackAddresses` and `TestInitWaitsForItsNodesAndNamesTheMissingOne` cover the change.
+Names are not resolved, because the result can change between starts. The loopback case and a standalone node keep the behavior by design, and are
+[core-4](core-4.md). `TestAutomaticBootstrapNeedsLoopbackAddresses` and `TestInitWaitsForItsNodesAndNamesTheMissingOne` cover the change.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/api"
+	"quorate/internal/harness/require"
 	"quorate/internal/storage/archive"
 )
 
@@ -200,5 +201,24 @@ func TestExpiredTimeAfterAnOutageIsRefusedBeforeTheUpgrade(t *testing.T) {
 		s.writeFor(time.Minute)
 		s.finish()
 		s.expectRefusal(expired, "does not cover")
+	})
+}
+
+// The archive receives the same entries as from a cluster with right clocks that was idle, and then wrote.
+func TestTimeUnderAClockThatOnlyAnOutageSawIsExactOrRefused(t *testing.T) {
+	runClockScript(t, 0, func(s *simulation) {
+		s.writeFor(2 * time.Second)
+		s.sleep(time.Second)
+		s.stores[0].failAfter(0)
+		s.sleep(time.Minute)
+		s.setClock(-30*time.Second, time.Now())
+		during, pageDuring := s.writeAndMark()
+		s.setClock(0, time.Now())
+		s.finish()
+		var violation error
+		if page, err := s.restorePage("", during); err == nil && !bytes.Equal(page, pageDuring) {
+			violation = fmt.Errorf("%s restores %s, expected %s", during, s.describePage(page), s.describePage(pageDuring))
+		}
+		require.KnownBug(t, "unwitnessed-clock", violation)
 	})
 }
