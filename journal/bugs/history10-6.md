@@ -12,4 +12,4 @@ Status: open for keys without a time
 - **Open:** A mark names no cluster. A retry through another `Client`, after that retention, or over HTTP without `X-Quorate-Cluster-Id`, can still repeat the write once the new log has reached that index. The first test ends in that expected failure. A fix needs a cluster ID in the public mark. The retry of a request that a `Client` with `DisableRetries` sent before its first answer has the same effect, because it knows no cluster ID yet ([core15-1](core15-1.md)).
 - **Rejected (by reasoning, not built):** The restored cluster could refuse every mark up to the source's last index. Its own marks are the same numbers, so it would refuse every marked write, which is every write of the Go client, until its log passed that index. Keeping the keys needs them in the backup, which is a format change.
 
-**In 0.6.0:** a [timed key](../decisions/timed-keys.md) never runs twice, and the Go client generates such keys. The expected failure covers other keys.
+**In 0.6.0:** a [timed key](../decisions/timed-keys.md) never runs twice, and the Go client generates such keys. The expected failure covers other keys. [remaining-losses](../decisions/remaining-losses.md#keys-without-a-time-across-a-restore) compares the designs for those.

@@ -8,14 +8,32 @@ Each argument names two runs that are equal for whoever must decide, one of whic
 |---|---|---|
 | [Old images on a majority](../bugs/core-1.md) | A power failure of all hosts | Images of that moment. [cluster-creation](cluster-creation.md) has the proof. The hour is a setting: a shorter one makes more power failures wait for an operator |
 | [A restored memory](../bugs/core-3.md) | A pause of one voter, and a failure of the leader | A restore that no elector can contradict |
-| A replaced cluster that is cut off | An outage of the archive, for which no write waits | The same outage while an operator replaces the cluster. It receives the same messages in both. A lease on the archive would stop it in both, and so make the bucket a single point of failure |
+| [A replaced cluster that is cut off](../bugs/unreachable-fence.md) | An outage of the archive, for which no write waits | The same outage while an operator replaces the cluster. It receives the same messages in both. A lease on the archive would stop it in both, and so make the bucket a single point of failure |
 | [A retry without a key](../bugs/query-12.md) | A client that means to run a statement twice | One that resends it |
 | [A retry after its key's eviction](../bugs/query-10.md) | A new key | An evicted one, for any bounded table. A key with a time separates them, which needs the client's cooperation |
 | [A retry in a restored cluster](../bugs/history10-6.md) | A new key, after the restore of a SQLite file or a dump | A key whose write that file holds. The file has no keys |
 | [Damage to the archive beyond its parity](../bugs/core-9.md) | An intact archive, of which the leader reads 16 MiB every 25 s | A damaged one, until the sweep reaches the object. See [archive-periods](archive-periods.md#parity) |
 
-One row is narrower than its argument. Quorate's own backups and archives could carry the keys, which would protect a retry under a key without a time after such a restore. That is not built:
-the keys take 280 MiB, change completely within minutes at the rated load, and so would be in every checkpoint, while timed keys give the same protection for 8 bytes. Our clients generate those.
+No design removes a row. Two could be narrowed, and are not:
+
+- **Damage to the archive.** A program that overwrites an object changes its size or time, which a listing could reveal. Damage in the store's media changes neither, so the row and its worst case would stay.
+- **A retry in a restored cluster.** The argument covers SQLite files, dumps and every backup of an earlier release. Quorate's own backups and archives could carry keys, as follows.
+
+## Keys without a time across a restore
+
+A full table of 7.2 million keys with results of 14 bytes has 308 MiB of pages, or 184 MiB with zstd on each page. Adding them to an empty table takes the writer 2.8 s (one run, on a busy machine).
+None of these designs was built, and the other figures are computed.
+
+| Design | What it protects | What it costs |
+|---|---|---|
+| All keys in each backup and checkpoint | Restores of those | A table stores only hashes, so it cannot omit the timed keys and those of forwarding nodes. Every busy cluster pays: up to 308 MiB in each backup, however small its database, and the same through the log of the restored cluster. At the rated load a checkpoint follows 512 MiB of log, or 3.2 million writes, whose keys add 81 MiB: 16% more than that log. The keys also need a staging space. Loaded into the live table before a restore that then fails, they would acknowledge writes that the database lacks |
+| The latest 25,000 keys, which fit into the last step of a restore | 3 s of writes at the rated load | The archive needs the keys' space all the same. Whether a retry is safe would depend on the load before the disaster |
+| The keys from the archived log | Nothing reliably | A patch holds only the bytes that differ from the block's former content, which the archive lacks |
+| Refuse unknown keys without a time after a restore, for the 15 minutes of the retention | Retries within that time, for every input | Every new write of such an application fails for 15 minutes after each restore, and a later retry still runs twice |
+| Refuse the marks of the former cluster | Marked attempts | See [history10-6](../bugs/history10-6.md). `X-Quorate-Cluster-Id` already does it without a false refusal |
+
+The first design is possible, so this is a choice and no proof. It protects only an application that already sends keys, and which gets the same protection, for every input, by putting 18 characters before them.
+That protection had a hole, which this review found: [timed-key-archive](../bugs/timed-key-archive.md).
 
 ## Audit of these rules
 
@@ -26,11 +44,21 @@ A model that had written none of them checked each against its requirement, and 
 | A full log pipe (two cases), a full runtime directory, log damage on four nodes, `memory.high`, a page that is damaged everywhere | All six pass |
 | Two clusters after "Every disk lost" | The replaced one accepted no write in 180 s |
 | 150 of the 152 cases of release 0.4.0; two need npm | 142 pass |
-| Four of the other eight | They end in the same way with 0.5.0: two follow procedures that the manual has replaced, and two fail on the refusal or the wait that fixed their bug |
-| Three more | They no longer reach their precondition: a table lock, a temporary file, or a visible batched job |
-| The last | `--bootstrap-expect` on loopback addresses, which stays allowed |
 
-It found three bugs in the counters against a restored memory, which [old-images](old-images.md) describes.
+The other eight show no bug of the product. Each was run again at d7d341f5, as it is and with the change in the last column.
+
+| Case | Why it does not pass | It passes |
+|---|---|---|
+| [inputs-12](../bugs/inputs-12.md) | The fix refuses its first insert | With the index that the error recommends: one row remains |
+| [inputs-18](../bugs/inputs-18.md) | The batched statement now waits for the row lock, whose holder waits for that statement | With the statement on another thread: both updates take effect |
+| [jobs-4](../bugs/jobs-4.md) | Its last case has the manual's former recipe, whose trigger deletes a parent under `ON DELETE CASCADE` | As its control. A test runs the present recipe |
+| [jobs-11](../bugs/jobs-11.md) | The batched statement reads only its range of ten keys, and ends before it is listed | With a condition that needs a scan |
+| [operations-8](../bugs/operations-8.md) | It follows the runbook's former steps | As its control, which has the present ones |
+| [storage-4](../bugs/storage-4.md) | 800,000 changed rows now fit into memory | With twice as many |
+| [suspects-4](../bugs/suspects-4.md) | The long write no longer locks its table | If it reads `sqlite_sequence`, so that it does |
+| [suspects-5](../bugs/suspects-5.md) | `--bootstrap-expect` on loopback addresses stays allowed: [core-4](../bugs/core-4.md), a known issue | As its control, without the flag |
+
+The audit found three bugs in the counters against a restored memory, which [old-images](old-images.md) describes.
 
 Seeds 400000001 to 400100000 of the consensus simulator pass at 1cd1facd, with 405,118 disk losses and 205,612 cold starts. A quarter of them exchange counters. No random seed restores a
 memory, so only the scripts test that detection.
