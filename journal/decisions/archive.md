@@ -68,6 +68,10 @@ With a 32 MiB cache, the system time of the restore without log fell from 3.4 to
 is the first touch of memory. The lag and p99 at the rated load, and the restore rate on an idle machine, were not
 measured here.
 
+At d7d341f5, one run of 36 s at the rated load on 2 GB archived to a directory on the five nodes' own disk, beginning with the first checkpoint (1.2 GB in all). The leader took 9.94 cores
+against 9.86, and the p99 was 0.94 / 22 ms against 0.80 / 7.0. The write p99 fell from 91 ms in the first period of 4 s to 6 to 8 ms in the last three, so the checkpoint's writes to the shared disk are the likely cost. Two
+more runs measured nothing: their script had emptied the directory, and the nodes rightly took that for an unmounted share. An object store was not measured.
+
 ## What stays
 
 - A history's end is known only from its head. Deleting the head and the last segments is detected, but replacing

@@ -55,6 +55,20 @@ Five nodes and the generator on one shared 32-core machine, 0.4 GB, the rated lo
 
 An initial snapshot delivered 850,000 rows per second. The lag was not split into stages.
 
+That was before the archive and the commit times changed, so it was repeated at d7d341f5: a quiet 32-core machine, 2 GB in a PostgreSQL database, three alternating runs of 36 s,
+at most 0.2 stolen cores. The consumer, on the same machine, decoded 15,900 rows a second.
+
+| | Without a slot | With the consumer |
+|---|---|---|
+| Lag at the median; at p99; at most, ms | | 3.3 to 6.6; 11.6, 12.9, 6.5; 51 |
+| Cores of the leader | 9.86, 10.08, 9.38 | 9.99, 9.98, 10.69 |
+| Cores of a follower | 1.46, 1.51, 1.51 | 1.75, 1.85, 1.76 |
+| Read p99, ms | 0.80, 0.92, 0.84 | 1.05, 1.34, 1.23 |
+| Write p99, ms | 6.97, 4.99, 4.54 | 5.05, 5.70, 4.74 |
+
+The leader's median is inside the range without a slot, and one run is above it. The read p99 is higher in all three. A read waits for two followers' confirmations, and they
+now decode on the same cores; that explanation was not tested.
+
 ## What a consumer sees
 
 - Two updates of unique values in one batch can need each other's old value, and their order is gone. They become deletions and insertions.

@@ -40,6 +40,9 @@ leave the cluster there. The joint change is safe for disjoint sets, and the exi
 The manual's drill on six nodes with TLS, users and an archive, 1 GB of data and three shared cores, one run: a switchover took 0.07 and 0.5 s. The promotion took 3.5 s, of which 3 s is the command's wait for the
 paused voters, and full strength 4.6 s more.
 
+The drill was repeated at d7d341f5, after the archive had moved to timelines, with 0.2 GB: 0.08 and 0.5 s, 3.6 s, and 1.4 s more. The paused region acknowledged nothing after it resumed,
+and `archive verify` found both histories intact and adjacent.
+
 Do a distance and the size change that? Three voters with 8 cores, three replicas with 4 and a client, each on its own virtual machine, with 10.5 GiB and 80 ms between the regions.
 That is about the most at which a replica's disk holds two copies. One run each, without TLS; the round trip inside a region was 2 to 5 ms.
 

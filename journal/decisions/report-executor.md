@@ -127,8 +127,17 @@ At most 0.2 cores were stolen, and no request failed.
 | 8, a quarter | 0.74 / 3.5 | 0.98 / 4.6 | 1.3 / 1.3 | 3 / 4 | 0.19 s |
 | **4, an eighth** | 0.77 / 3.5 | 0.69 / 3.2 | 0.9 / 0.9 | 1 / 3 | 0.28 s |
 
-The typical period meets the target of 1.5 times. Single periods reach 4 to 29 ms with and without reports, probably from garbage collections; that was not
-verified. They were 7 of 36 with reports and 4 of 36 without, which is too few to tell whether reports cause more. A p99 over whole phases was not measured.
+Medians of periods hide the slow ones, so whole runs were measured at d7d341f5: three alternating runs of 36 s, with the same two reports in turn over HTTP during all of it.
+
+| | Without | With | Ratio of the medians |
+|---|---|---|---|
+| Read p99, ms | 0.80, 0.92, 0.84 | 1.55, 0.99, 0.89 | 1.18 |
+| Write p99, ms | 6.97, 4.99, 4.54 | 7.55, 5.05, 3.74 | 1.01 |
+| Stolen cores | 0.2, 0.2, 0.0 | 1.5, 0.4, 0.2 | |
+| Reports finished | | 187, 139, 125 | |
+
+The medians meet the target of 1.5 times. The first run's reads do not (1.9), and the host stole 1.5 cores in it. The single slow periods are not caused by reports: each of the three runs without them
+had one with a read p99 of 6 to 41 ms.
 Nodes of up to 16 processors keep a quarter, which was tried only on a loaded machine of four: point reads had a p99 of 0.6 to 0.9 ms without reports and 0.8 to 2.1 ms with them.
 
 An earlier run had the arrays on the Go heap, and 1 to 3 stolen cores. The periods with the join reached 59 to 112 ms in four of six runs, against at most 31 ms without a
