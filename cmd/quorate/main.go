@@ -15,7 +15,7 @@ import (
 )
 
 // version is the release number. A package build overrides it with the linker's -X flag.
-var version = "0.6.0-dev"
+var version = "0.6.0"
 
 var commandConstructors []func() *cobra.Command
 
