@@ -106,6 +106,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [postgres-statistics](decisions/postgres-statistics.md) | The leader samples statistics only where their absence is unbounded | current |
 | [postgres-types](decisions/postgres-types.md) | PostgreSQL protocol: types for an untyped database | current |
 | [postgres-values](decisions/postgres-values.md) | Types, encodings and built-in functions of PostgreSQL databases | current |
+| [power-loss](decisions/power-loss.md) | Power loss of all nodes | in progress |
 | [processor-cache](decisions/processor-cache.md) | The writer and the processor's cache | current |
 | [processor-limit](decisions/processor-limit.md) | Fewer processors at moderate load | superseded |
 | [promise-check-060](decisions/promise-check-060.md) | Independent promise check of PostgreSQL databases and the upgrade | in progress |
@@ -272,8 +273,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [core-30](bugs/core-30.md) | the fault harness omitted the production configuration | closed |
 | [core-31](bugs/core-31.md) | two lost wakeups of the scheduler had no test | closed |
 | [core-32](bugs/core-32.md) | tests were changed or left out of the race run | closed |
-| [core-33](bugs/core-33.md) | the deployment files and real S3 were never run | partly open |
-| [core-4](bugs/core-4.md) | a total reimage with `--bootstrap-expect` | open |
+| [core-33](bugs/core-33.md) | the deployment files and real S3 were never run | no defect found |
+| [core-4](bugs/core-4.md) | a total reimage with `--bootstrap-expect` | open for loopback addresses and standalone nodes |
 | [core-5](bugs/core-5.md) |  | duplicate of history-5 |
 | [core-6](bugs/core-6.md) | `sqltest` hung once under the race detector | closed |
 | [core-7](bugs/core-7.md) | a node can exceed `--memory-mib` | not reproduced |
@@ -412,6 +413,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [locks8-6](bugs/locks8-6.md) | a large portal failed 30 s after a leader transfer | closed |
 | [long-portal](bugs/long-portal.md) | a transaction with an open portal did not survive a leader change | closed |
 | [moved-keys-sequence](bugs/moved-keys-sequence.md) | a long write that failed on a full disk still changed `sqlite_sequence` | closed |
+| [newest-segment-damage](bugs/newest-segment-damage.md) | damage in the newest log segments of a majority needs a recovery | open |
 | [operations-1](bugs/operations-1.md) | archiving stopped for good once it fell behind | closed |
 | [operations-2](bugs/operations-2.md) | the upgrade from 0.2.0 or 0.1.0 lost acknowledged writes | closed |
 | [operations-3](bugs/operations-3.md) | `.copy`, a dump in `quorate sql`, and a copy from an untyped table through libSQL or HTTP rounded values for a typed table | closed |
@@ -441,6 +443,9 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [orms16-1](bugs/orms16-1.md) | a rebuild whose copy generates keys conflicts with itself | open |
 | [outages5-1](bugs/outages5-1.md) | a quoted name and millions of `(` exceed the memory limit | open |
 | [partial-resize](bugs/partial-resize.md) | a refused resize had already changed the size | closed |
+| [postgres-1](bugs/postgres-1.md) | a sort key that only equals an indexed column sorts the whole join | open |
+| [postgres-2](bugs/postgres-2.md) | the compilation of very many constants outlasts the timeout | open |
+| [postgres-3](bugs/postgres-3.md) | the catalog describes Quorate's storage, not PostgreSQL's | open |
 | [protocols7-1](bugs/protocols7-1.md) | a slow audit volume locked out PostgreSQL clients | closed |
 | [protocols7-2](bugs/protocols7-2.md) | a comment bypassed the reservation of a syntax tree | closed |
 | [protocols7-3](bugs/protocols7-3.md) | a close during a statement was ignored | closed |
@@ -496,6 +501,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [repeated-recovery](bugs/repeated-recovery.md) | a Go client that was idle through two recoveries never found the cluster | closed |
 | [replication-1](bugs/replication-1.md) | `ROLLBACK TO` after recreating an FTS5 table committed a corrupt index | closed |
 | [reverted-removal](bugs/reverted-removal.md) | a repeated `member remove` can report a removal that was reverted | closed |
+| [schema-change-cache](bugs/schema-change-cache.md) | a schema change makes every connection compile its statements again | open |
 | [sequences-1](bugs/sequences-1.md) | `RENAME TO` changed the meaning of a trigger's upsert | closed |
 | [sequences-2](bugs/sequences-2.md) | a dumped view that sums a `numeric` did not load over the PostgreSQL protocol | closed |
 | [sequences-3](bugs/sequences-3.md) | some dumped views failed or changed over the PostgreSQL protocol | partly open |
@@ -560,6 +566,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [suspects-7](bugs/suspects-7.md) | a keyed retry reported a later `raft_index` than its write | closed |
 | [suspects-8](bugs/suspects-8.md) | the archive reported a rollback after an ordinary restart | closed |
 | [suspects-9](bugs/suspects-9.md) | a new cluster stayed at the version of 0.3.0 | closed |
+| [timed-key-archive](bugs/timed-key-archive.md) | a timed key ran again after a restore from the archive | closed |
 | [transactions-1](bugs/transactions-1.md) | An upsert that had updated inserted at commit, without a conflict | closed |
 | [transactions-10](bugs/transactions-10.md) | some locking clauses locked nothing | closed |
 | [transactions-11](bugs/transactions-11.md) | with a suspended portal, row locks were lost at a leader change and survived `query cancel` | closed |
@@ -600,6 +607,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [translation4-5](bugs/translation4-5.md) | a trigger that fills `CHAR(n)` from a longer `VARCHAR` refused every write | closed |
 | [translation4-6](bugs/translation4-6.md) | a parameter beside both a date and a timestamp gave 42P08 | closed |
 | [translation4-7](bugs/translation4-7.md) | a definition that stores `CAST(boolean AS integer)` as text refused every write | closed |
+| [unreachable-fence](bugs/unreachable-fence.md) | a replaced cluster that is cut off keeps serving | open |
+| [unwitnessed-clock](bugs/unwitnessed-clock.md) | a restore follows clocks that were wrong only while the archive was unreachable | open |
 | [upgrade10-1](bugs/upgrade10-1.md) | keyed retries ran twice during a rolling upgrade from 046bd49 | closed |
 | [values-1](bugs/values-1.md) | `PRAGMA foreign_keys=OFF; BEGIN; COMMIT`, the dump of an empty database, failed in `quorate sql` | closed |
 | [values-2](bugs/values-2.md) | In psql, `EXPLAIN ANALYZE CREATE TRIGGER .. | closed |
