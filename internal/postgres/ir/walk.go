@@ -113,9 +113,6 @@ func (w Walker) WalkExpr(expression Expr) {
 	}
 }
 
-// WalkFrom traverses item with its subqueries and views. It does not follow references to common tables.
-func (w Walker) WalkFrom(item FromItem) { w.start().walkFrom(item) }
-
 // WalkQuery traverses q. It visits a key that names a target only as that target.
 func (w Walker) WalkQuery(q *Query) { w.start().walkQuery(q) }
 

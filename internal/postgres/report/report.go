@@ -125,8 +125,5 @@ func (p *Plan) Run() (vector.Result, error) {
 	return p.execution.Run(p.operator, p.columns)
 }
 
-// CountSpilledBytes returns what Run has written to temporary files.
-func (p *Plan) CountSpilledBytes() int64 { return p.execution.SpilledBytes.Load() }
-
 // Close releases the memory and the files of p and of its result.
 func (p *Plan) Close() { p.execution.Close() }

@@ -75,9 +75,6 @@ func (c *Comparison) compareValues(a *arena, result *vector, left, right []query
 	}
 }
 
-// GetOperands returns the left and the right operand.
-func (c *Comparison) GetOperands() (left, right Expression) { return c.operands[0], c.operands[1] }
-
 // membership is IN with a list of constants.
 type membership struct {
 	node
