@@ -26,9 +26,12 @@ const (
 type idleShare struct {
 	pending       []*sharedStep
 	nextStartTime time.Time
-	// minShare replaces minWriterShare if it is higher. queueTime is the average wait of a step for the writer.
-	minShare  float64
-	queueTime time.Duration
+	// While reserved is positive, the steps overtake the queued writes.
+	reserved reservedShare
+	// delayTime is the average wait of a step for the writer. With a reserved share it is all the time between two steps
+	// except the intended pause. lastEndTime is the end of the previous step, or zero if the job has had no work since.
+	delayTime   time.Duration
+	lastEndTime time.Time
 	// last is the latest committed step. elapsedTime and availableTime are sums that decay with each step. The writer
 	// was idle or ran the job for the latter.
 	last                       *sharedStep
@@ -56,12 +59,13 @@ func (s *idleShare) recordCommit(step *sharedStep) {
 }
 
 func (s *idleShare) getShare() float64 {
-	return max(idleTimeShare*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare, s.minShare)
+	return max(idleTimeShare*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare, float64(s.reserved))
 }
 
-// getMinStepTime returns the length that steps need for their least share, since each waits behind the other writes.
+// getMinStepTime returns the length that steps need for their least share, since each is delayed.
 func (s *idleShare) getMinStepTime() time.Duration {
-	return min(time.Duration(max(minWriterShare, s.minShare)*float64(s.queueTime)), maxQueuedStepTime)
+	share := max(minWriterShare, float64(s.reserved))
+	return min(time.Duration(share/(1-share)*float64(s.delayTime)), maxQueuedStepTime)
 }
 
 // waitForSharedSteps returns once at most remainingCount steps of runSharedStep have not committed.
@@ -90,7 +94,7 @@ func (j *job) waitForSharedSteps(remainingCount int) error {
 // pageCount, if it is known, is the number of pages that it writes, which also occupy the pipeline after the writer.
 func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
 	s, maxStepCount := &j.share, maxPipelinedStepCount
-	if j.pacer.isBusy() && pageCount == 0 {
+	if j.pacer.isBusy() && (pageCount == 0 || s.reserved > 0) {
 		maxStepCount = maxBusyStepCount
 	}
 	if err := j.waitForSharedSteps(maxStepCount - 1); err != nil {
@@ -99,16 +103,23 @@ func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
 	if !j.pacer.isBusy() || j.pacer.isUrgent || j.lock != nil {
 		s.nextStartTime = time.Now()
 	}
-	if err := j.sleep(time.Until(s.nextStartTime)); err != nil {
+	pause := max(time.Until(s.nextStartTime), 0)
+	if err := j.sleep(pause); err != nil {
 		return err
 	}
 	step, executed := &sharedStep{pendingStep: pendingStep{done: make(chan struct{})}}, make(chan error, 1)
 	var startTime time.Time
 	submitTime := time.Now()
+	runStep, readyTime := j.epoch.RunStep, submitTime
+	if s.reserved > 0 {
+		if runStep = j.epoch.RunPriorityStep; !s.lastEndTime.IsZero() {
+			readyTime = s.lastEndTime.Add(pause)
+		}
+	}
 	go func() {
 		defer close(step.done)
 		var commitError error
-		step.report, _, commitError = j.epoch.RunStep(func(head *writer.Head) error {
+		step.report, _, commitError = runStep(func(head *writer.Head) error {
 			startTime = time.Now()
 			err := run(head)
 			step.endTime = time.Now()
@@ -129,7 +140,8 @@ func (j *job) runSharedStep(pageCount int, run func(*writer.Head) error) error {
 		runError = <-executed
 	}
 	s.pending, j.pacer.executionTime = append(s.pending, step), step.endTime.Sub(startTime)
-	s.queueTime += (startTime.Sub(submitTime) - s.queueTime) / smoothingStepCount
+	s.delayTime += (startTime.Sub(readyTime) - s.delayTime) / smoothingStepCount
+	s.lastEndTime = step.endTime
 	if earliest := startTime.Add(-maxPauseCredit); s.nextStartTime.Before(earliest) {
 		s.nextStartTime = earliest
 	}

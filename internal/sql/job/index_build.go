@@ -21,7 +21,7 @@ type indexBuild struct {
 	evaluator *entryEvaluator
 	// logPosition is a copy of set.record.LogPosition, and logEnd the last rowid of the log that a step has seen.
 	logPosition, logEnd int64
-	// The next two fields are the state of the log when adjustUrgency last measured it.
+	// The next two fields are the state of the log when adjustShare last measured it.
 	measuredPosition, measuredEnd int64
 	batchChangeCount              int
 	mayRestart                    bool

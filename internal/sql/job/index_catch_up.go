@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +25,6 @@ const (
 	// A batch has the changes that are applied from one version. Its last step records the position, so the first batch of an
 	// epoch has only about logBatchStepCount steps. The later ones double, because each visits a busy row only once.
 	logBatchStepCount, maxBatchChangeCount, maxBatchChangeBytes = 8, 1 << 16, 8 << 20
-	// urgentStepFactor enlarges the steps while the log grows quickly. Each may wait behind many writes.
-	urgentStepFactor = 2
 )
 
 // Applying a change takes as long as building entriesPerChange entries. The build therefore starts again, once, after a
@@ -84,13 +83,17 @@ func (b *indexBuild) catchUp(head *writer.Head) error {
 	return nil
 }
 
-// adjustUrgency takes the end of the log. It makes the steps of the round larger once the log grows at over half the rate at which it is applied.
-func (b *indexBuild) adjustUrgency(logEnd int64) {
-	const intervalChangeCount = 4096
-	if appliedCount := b.logPosition - b.measuredPosition; b.measuredEnd == 0 || appliedCount >= intervalChangeCount {
-		b.pacer.isUrgent = b.pacer.isUrgent || b.measuredEnd != 0 && 2*(logEnd-b.measuredEnd) > appliedCount
-		b.measuredPosition, b.measuredEnd = b.logPosition, logEnd
+// adjustShare takes the end of the log, and compares its growth with the progress since the last measurement.
+func (b *indexBuild) adjustShare(logEnd int64) {
+	const intervalChangeCount = 2048
+	if b.measuredEnd != 0 {
+		appliedCount := b.logPosition - b.measuredPosition
+		if appliedCount < intervalChangeCount {
+			return
+		}
+		b.share.reserved.adjust(float64(appliedCount), float64(logEnd-b.measuredEnd))
 	}
+	b.measuredPosition, b.measuredEnd = b.logPosition, logEnd
 }
 
 func (b *indexBuild) applyLogBatch(head *writer.Head) error {
@@ -104,11 +107,9 @@ func (b *indexBuild) applyLogBatch(head *writer.Head) error {
 	if edits, err = b.omitAppliedEdits(edits); err != nil {
 		return err
 	}
+	b.share.lastEndTime = time.Time{}
 	for isFirst := true; (isFirst || len(edits) > 0) && err == nil; isFirst = false {
-		editCount := b.pacer.getStepPageCount()
-		if b.pacer.isUrgent {
-			editCount *= urgentStepFactor
-		}
+		editCount := max(b.pacer.getStepPageCount(), int(b.share.getMinStepTime()/pageTime))
 		chunk, reachedPosition := edits[:min(len(edits), editCount)], b.logPosition
 		if edits = edits[len(chunk):]; len(edits) == 0 {
 			reachedPosition = position
@@ -151,8 +152,11 @@ func (b *indexBuild) omitAppliedEdits(edits []entryEdit) ([]entryEdit, error) {
 
 // runLookups divides count lookups in the selected version among several finders, so that their page misses overlap.
 func (b *indexBuild) runLookups(count int, mayUseWorkers bool, run func(finder *entryFinder, start, end int) error) error {
-	const maxWorkerCount, lookupsPerWorker = 3, 1024
+	const maxWorkerCount, maxWaitingWorkerCount, lookupsPerWorker = 3, 12, 1024
 	workerCount := min(count/lookupsPerWorker, maxWorkerCount)
+	if b.manager.database.Store.AreMissesSlow() {
+		workerCount = min(count/lookupsPerWorker, maxWaitingWorkerCount)
+	}
 	if workerCount < 2 || !mayUseWorkers {
 		return run(b.finder, 0, count)
 	}
@@ -189,7 +193,7 @@ func (b *indexBuild) readLogBlocks() (changes []byte, position int64, _ error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	b.adjustUrgency(logEnd)
+	b.adjustShare(logEnd)
 	b.batchChangeCount = min(max(2*b.batchChangeCount, logBatchStepCount*b.pacer.getStepPageCount()), maxBatchChangeCount)
 	var largestCount int64
 	position = b.logPosition

@@ -23,9 +23,10 @@ const (
 	maxRoundKeyCount, minTableKeyCount = 1 << 16, 1 << 10
 	// Without a backlog, a round spreads its batches over this part of the interval.
 	spreadNumerator, spreadDenominator = 9, 10
-	// While a table has more expired rows than a round deletes, the expiry takes backlogShare of the writer however busy that
-	// is. Rows that expire faster than they are deleted would fill the disks.
+	// A round that is late reserves at least backlogShare of the writer if it has maxRoundKeyCount rows, and less in proportion.
 	backlogShare = 0.2
+	// shareInterval is the time between two adjustments of the reserved share. A round that lags by as much is late.
+	shareInterval = 250 * time.Millisecond
 	// minBatchInterval keeps the batches of a slow expiry few.
 	minBatchInterval = 2 * time.Millisecond
 )
@@ -110,12 +111,14 @@ func (k *retentionKeeper) runRound(interval time.Duration) (hasBacklog bool, _ e
 		return false, err
 	}
 	k.publishStatuses()
-	k.share.minShare = 0
+	k.share.lastEndTime = time.Time{}
 	pace := expiryPace{startTime: time.Now(), duration: interval*spreadNumerator/spreadDenominator - time.Since(startTime)}
+	pace.adjustmentTime = pace.startTime
 	for _, table := range k.tables {
 		pace.totalCount += len(table.keys)
+		pace.rowsPerSecond += table.rate.rowsPerSecond
 		if table.hasMoreKeys {
-			pace.duration, k.share.minShare = 0, backlogShare
+			pace.duration = 0
 		}
 	}
 	for _, table := range k.tables {
@@ -184,6 +187,7 @@ func (k *retentionKeeper) refreshTables() error {
 		table := &expiringTable{retentionPolicy: policy, status: policy.newStatus(), rowCount: minBatchRowCount}
 		if previous := previousByName[policy.name]; previous != nil {
 			table.status.DeletedRows, table.status.Error = previous.status.DeletedRows, previous.status.Error
+			table.rate = previous.rate
 		}
 		if k.tables = append(k.tables, table); policy.failure != nil {
 			table.setError("the retention is invalid: " + policy.failure.Error())
@@ -200,6 +204,11 @@ type expiryPace struct {
 	startTime             time.Time
 	duration              time.Duration
 	totalCount, doneCount int
+	// rowsPerSecond is the rate at which further rows expire.
+	rowsPerSecond float64
+	// adjustedCount is doneCount at adjustmentTime, when adjustShare last took effect.
+	adjustedCount  int
+	adjustmentTime time.Time
 }
 
 // limitRowCount returns the size of the next batch, which is at most rowCount.
@@ -211,8 +220,24 @@ func (p *expiryPace) limitRowCount(rowCount int) int {
 	return min(rowCount, max(dueCount, minBatchRowCount))
 }
 
-func (p *expiryPace) getDelay() time.Duration {
-	return time.Until(p.startTime.Add(time.Duration(float64(p.duration) * float64(p.doneCount) / float64(p.totalCount))))
+// getDueTime returns the time at which the next batch should start.
+func (p *expiryPace) getDueTime() time.Time {
+	return p.startTime.Add(time.Duration(float64(p.duration) * float64(p.doneCount) / float64(p.totalCount)))
+}
+
+// adjustShare makes a late round delete rows faster than they expire, since they would otherwise fill the disks.
+func (p *expiryPace) adjustShare(now time.Time, share *reservedShare) {
+	elapsed := now.Sub(p.adjustmentTime)
+	if elapsed < shareInterval {
+		return
+	}
+	if now.Sub(p.getDueTime()) < shareInterval {
+		share.decrease()
+	} else {
+		share.adjust(float64(p.doneCount-p.adjustedCount), p.rowsPerSecond*elapsed.Seconds())
+		*share = max(*share, minWriterShare, backlogShare*reservedShare(min(p.totalCount, maxRoundKeyCount))/maxRoundKeyCount)
+	}
+	p.adjustedCount, p.adjustmentTime = p.doneCount, now
 }
 
 func (t *expiringTable) setError(message string) {

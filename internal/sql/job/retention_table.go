@@ -33,6 +33,7 @@ var errSearchComplete = errors.New("the search has found enough expired rows")
 type expiringTable struct {
 	retentionPolicy
 	status api.Retention
+	rate   expiryRate
 	// keys holds the rows of the round. hasMoreKeys says that the search has left some to the next.
 	keys        [][]query.Value
 	hasMoreKeys bool
@@ -80,6 +81,9 @@ func (t *expiringTable) searchRows(k *retentionKeeper, maxKeyCount int) {
 	} else if !t.hasMoreKeys {
 		t.nextSearchTime = startTime.Add(searchPauseFactor * time.Since(startTime))
 	}
+	if err == nil {
+		t.rate.recordCount(k.now, foundCount+t.status.DeletedRows)
+	}
 	t.recordSearch(k.now, foundCount, counts, err)
 	t.status.SearchSeconds = time.Since(startTime).Seconds()
 }
@@ -124,7 +128,12 @@ func (k *retentionKeeper) deleteRows(table *expiringTable, pace *expiryPace) err
 	defer func() { pace.doneCount, table.keys = pace.doneCount+len(table.keys), nil }()
 	// After a failure the batches shrink until they have found its row.
 	for maxCount, refusalCount := maxListedKeyCount, 0; len(table.keys) > 0 && refusalCount < maxRefusalCount; {
-		if err := k.sleep(pace.getDelay()); err != nil {
+		pace.adjustShare(time.Now(), &k.share.reserved)
+		pause := time.Until(pace.getDueTime())
+		if pause > 0 {
+			k.share.lastEndTime = time.Time{}
+		}
+		if err := k.sleep(pause); err != nil {
 			return err
 		}
 		keys := table.keys[:min(pace.limitRowCount(table.rowCount), maxCount, len(table.keys))]

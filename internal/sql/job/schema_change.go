@@ -20,8 +20,10 @@ const (
 	// finalRowCount is the number of changed rows that the final step may apply to the built indexes. Each
 	// round that does not reduce the number doubles it, because a round lasts several commits however few rows it has.
 	finalRowCount, maxDoublingCount = 48, 6
-	// After this many such rounds the job no longer pauses, and then it locks the tables.
+	// After this many such rounds each further one increases the job's reserved share, and then it locks the tables.
 	urgentStallCount, lockingStallCount = 3, 8
+	// resumedShare is the initial reserved share of a build that an earlier leader has started. Its epoch may be short too.
+	resumedShare = 0.33
 )
 
 var errNotCaughtUp = errors.New("the built indexes lack too many changes")
@@ -91,7 +93,7 @@ func (c *schemaChange) close() {
 	for _, build := range c.builds {
 		build.close()
 	}
-	c.pacer.isUrgent = false
+	c.share.reserved = 0
 }
 
 // lowerStatements replaces the statements of a PostgreSQL database by those that they will pass to their substitute.
@@ -139,9 +141,9 @@ func (c *schemaChange) run() (writer.Result, error) {
 			return writer.Result{}, err
 		}
 	}
-	// Each epoch counts its stalls from zero, so pauses could keep a build behind its log for as long as leaders change.
-	isResumed := slices.ContainsFunc(c.builds, func(build *indexBuild) bool { return slices.Contains(c.epoch.getStagedSets().inherited, build.set) })
-	c.pacer.isUrgent = c.pacer.isUrgent || isResumed
+	if slices.ContainsFunc(c.builds, func(build *indexBuild) bool { return slices.Contains(c.epoch.getStagedSets().inherited, build.set) }) {
+		c.share.reserved = resumedShare
+	}
 	for stallCount, previousCount := 0, math.MaxInt; ; {
 		c.reportProgress(phaseCatchingUp, 0, 0)
 		round := catchUpRound{schemaChange: c, stallCount: stallCount}
@@ -153,12 +155,14 @@ func (c *schemaChange) run() (writer.Result, error) {
 		} else if !errors.Is(err, errNotCaughtUp) {
 			return result, err
 		} else if round.rowCount > previousCount-previousCount/4 {
-			stallCount++
+			if stallCount++; stallCount >= urgentStallCount {
+				c.share.reserved.increase()
+			}
 		}
 		if err != nil && !errors.Is(err, errNotCaughtUp) {
 			return result, err
 		}
-		previousCount, c.pacer.isUrgent = round.rowCount, isResumed || stallCount >= urgentStallCount
+		previousCount = round.rowCount
 	}
 }
 

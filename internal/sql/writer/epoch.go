@@ -82,7 +82,16 @@ type StepReport struct {
 // runError is the result of run, which undoes nothing. commitError, one of the errors of Writer.Execute,
 // means that run was not called, or that its changes may not have committed.
 func (e *Epoch) RunStep(run func(*Head) error) (report StepReport, runError, commitError error) {
-	result, err := e.writer.queue.submit(context.Background(), &write{isStep: true, update: func(current *executor) error {
+	return e.runStep(false, run)
+}
+
+// RunPriorityStep is RunStep for a step that overtakes the queued writes. The caller must pause between such steps.
+func (e *Epoch) RunPriorityStep(run func(*Head) error) (report StepReport, runError, commitError error) {
+	return e.runStep(true, run)
+}
+
+func (e *Epoch) runStep(hasPriority bool, run func(*Head) error) (report StepReport, runError, commitError error) {
+	result, err := e.writer.queue.submit(context.Background(), &write{isStep: true, hasPriority: hasPriority, update: func(current *executor) error {
 		if current.epoch != e {
 			return context.Cause(e.Context)
 		}

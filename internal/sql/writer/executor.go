@@ -148,6 +148,9 @@ func (e *executor) runWrites() (err error) {
 			buffer = e.queue.takeWaiting(buffer)
 			e.taken = buffer
 		}
+		if e.queue.hasPrioritySteps.Load() {
+			e.insertPrioritySteps()
+		}
 		now := timeutil.ReadMonotonicClock()
 		switch {
 		case e.shouldSeal(now):
@@ -160,6 +163,15 @@ func (e *executor) runWrites() (err error) {
 		}
 	}
 	return err
+}
+
+// insertPrioritySteps puts those steps before the writes of e.taken that have not started.
+func (e *executor) insertPrioritySteps() {
+	index := 0
+	for index < len(e.taken) && e.taken[index].phase.Load() == phaseExecuting {
+		index++
+	}
+	e.taken = slices.Concat(e.taken[:index], e.queue.takePrioritySteps(), e.taken[index:])
 }
 
 func (e *executor) countUnsealed() int { return len(e.executed) + len(e.group) }

@@ -48,6 +48,8 @@ type write struct {
 	needsIsolation, isLong bool
 	// isStep marks the work of a job, which is never refused.
 	isStep bool
+	// hasPriority marks a step that runs before the queued writes.
+	hasPriority bool
 	// isProbed says that the write went through the preexecutor.
 	isProbed bool
 
@@ -74,10 +76,14 @@ type writeQueue struct {
 	// answeredCount and answeredNanoseconds total the writes that have a result and their latencies.
 	answeredCount, answeredNanoseconds atomic.Int64
 
-	mutex     sync.Mutex
-	isOpen    bool
-	waiting   []*write
-	admission admissionControl
+	// hasPrioritySteps says that prioritySteps is not empty.
+	hasPrioritySteps atomic.Bool
+
+	mutex         sync.Mutex
+	isOpen        bool
+	waiting       []*write
+	prioritySteps []*write
+	admission     admissionControl
 }
 
 func newWriteQueue(target *database.Database) writeQueue {
@@ -146,6 +152,12 @@ func (q *writeQueue) enqueue(submitted *write) error {
 	defer q.mutex.Unlock()
 	if !q.isOpen {
 		return ErrStopped
+	}
+	if submitted.hasPriority {
+		q.prioritySteps = append(q.prioritySteps, submitted)
+		q.hasPrioritySteps.Store(true)
+		q.wake()
+		return nil
 	}
 	if submitted.update == nil {
 		q.countWaitingWrite()
@@ -224,6 +236,15 @@ func (q *writeQueue) takeWaiting(spare []*write) []*write {
 	return taken
 }
 
+func (q *writeQueue) takePrioritySteps() []*write {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	taken := q.prioritySteps
+	q.prioritySteps = nil
+	q.hasPrioritySteps.Store(false)
+	return taken
+}
+
 func (q *writeQueue) open() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -235,5 +256,5 @@ func (q *writeQueue) close() []*write {
 	q.mutex.Lock()
 	q.isOpen = false
 	q.mutex.Unlock()
-	return q.takeWaiting(nil)
+	return append(q.takePrioritySteps(), q.takeWaiting(nil)...)
 }
