@@ -91,3 +91,7 @@ unit tests and 207 for the race run. It used 2,058 s of CPU, so more overlap wou
 | `TestKeyedRetryReportsItsIndexAfterRestartsAndLeaderChanges`, once in about 20 runs | A restarted node is ready one round trip before the leader has its answer, and a transfer to it was refused in between | The fixture of internal/node also waits for the answers |
 | `sqltest` under the race detector, once in about 20 runs | The final comparison with a follower read the log while a background step of a restarted writer committed | It closes the leader first |
 | `TestFeatures`, a million rows | Its growth of 87 to 168 MiB included memory that nodes populate in the background after their first writes | A smaller cache, the first guess, still failed 6 of 39 runs; the index of idempotency keys is the likely source. With a baseline taken once the peak is stable, 18 runs grew by at most 12 MiB. The limit is unchanged |
+
+## Repeated runs on many machines
+
+Question: which tests fail in one of 10 to 50 runs? One machine makes ten full runs in an hour, too few to find them.
