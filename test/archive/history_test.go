@@ -50,7 +50,7 @@ func TestRolledBackDisksBeginAnotherHistory(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, nodeCount, selectDirectory(t.TempDir()))
 			f.executeSQL(createNotes)
-			f.runCommand(true, "identical", "verify") // The recovery below needs the table on the first node, not only on a majority.
+			require.NoError(t, f.WaitUntilDurable(f.newContext(), f.Nodes()[0])) // It is the survivor of the recovery below.
 			f.KillNodes()
 			images := map[*localcluster.Node]*localcluster.Image{}
 			for _, node := range f.Nodes() {

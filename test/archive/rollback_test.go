@@ -147,6 +147,7 @@ func TestRecoveredClusterReportsANewerHistory(t *testing.T) {
 			f.executeSQL(createNotes)
 			archived, survivor := f.waitForArchive().Archive, f.Nodes()[0]
 			f.waitForStatus(func(status api.Status) bool { return status.AppliedIndex >= archived.ArchivedIndex })
+			require.NoError(t, f.WaitUntilDurable(f.newContext(), survivor))
 			if isLagging {
 				survivor.Kill()
 				f.executeSQL("INSERT INTO notes VALUES ('second')")

@@ -87,7 +87,8 @@ func TestScrubRemovesDamageFromTheActiveSegmentBeforeARestart(t *testing.T) {
 			for _, node := range f.Nodes() {
 				f.waitForLogText(node, "the log is damaged")
 			}
-			f.insertRows(1)
+			f.insertRows(1) // A node leaves the damaged segment with its next write.
+			require.NoError(t, f.WaitUntilDurable(f.ctx, f.Nodes()...))
 			f.KillNodes()
 			require.NoError(t, f.StartNodes())
 		})

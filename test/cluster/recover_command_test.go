@@ -131,6 +131,7 @@ func TestRecoverStartsAClusterThatOldMembersCannotAffect(t *testing.T) {
 	survivor, others, err := f.FindVoters(f.ctx)
 	require.NoError(t, err)
 	previousClusterID := f.getStatus(survivor).ClusterID
+	require.NoError(t, f.WaitUntilDurable(f.ctx, survivor))
 	f.KillNodes()
 	f.recoverNode(survivor, true, "is now the only voter", "--force")
 
