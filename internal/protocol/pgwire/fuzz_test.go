@@ -3,6 +3,7 @@ package pgwire
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,10 +19,15 @@ import (
 
 // serveInput runs one connection to the end of input. It checks that the output consists of valid
 // messages and that no transaction stays open, and returns the formatted responses.
-func serveInput(t *testing.T, server *Server, input []byte) (responses []string) {
+func serveInput(t *testing.T, server *Server, input []byte) []string {
+	return serveInputWithTimeout(t, server, input, math.MaxInt64)
+}
+
+// serveInputWithTimeout cancels the request that runs when timeout expires.
+func serveInputWithTimeout(t *testing.T, server *Server, input []byte, timeout time.Duration) (responses []string) {
 	socket := &scriptedSocket{input: slices.Concat(startupMessage, input), shouldRepeat: func() bool { return false }}
 	c := newConnection(server, socket, 1)
-	defer time.AfterFunc(5*time.Second, c.cancelRequest).Stop() // The input may hold an endless query.
+	defer time.AfterFunc(timeout, c.cancelRequest).Stop()
 	c.serveClient()
 	frontend := pgproto3.NewFrontend(bytes.NewReader(socket.response), nil)
 	for rest := socket.response; len(rest) > 0; rest = rest[1+binary.BigEndian.Uint32(rest[1:]):] {
@@ -48,7 +54,7 @@ func FuzzMessages(f *testing.F) {
 	node := newTestNode(f)
 	server := NewServer(node, Options{})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		serveInput(t, server, input)
+		serveInputWithTimeout(t, server, input, 5*time.Second) // The input may hold an endless query.
 		node.takeCalls()
 	})
 }
