@@ -1,11 +1,30 @@
 package archive_test
 
 import (
+	"net/http"
 	"testing"
 
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
 	"quorate/api"
+	"quorate/internal/harness/localcluster"
+	"quorate/internal/harness/localcluster/clustertest"
 	"quorate/internal/harness/require"
 )
+
+// waitForCompaction waits until the log of node has fewer than limitBytes on disk.
+func (f *fixture) waitForCompaction(node *localcluster.Node, limitBytes float64) {
+	require.WaitUntil(f.t, clustertest.Timeout, "the log of "+node.ID+" is compacted", func() bool {
+		response, err := http.Get(node.URL() + "/metrics")
+		require.NoError(f.t, err)
+		defer response.Body.Close()
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(response.Body)
+		require.NoError(f.t, err)
+		return families["quorate_log_bytes"].Metric[0].Gauge.GetValue() < limitBytes
+	})
+}
 
 // replaceNodesDuringOutage returns after the outage. duringOutage is a time in it, before the power failure and the replacements.
 func replaceNodesDuringOutage(t *testing.T, isPowerFailureFirst bool) (f *fixture, duringOutage string) {
@@ -16,6 +35,9 @@ func replaceNodesDuringOutage(t *testing.T, isPowerFailureFirst bool) (f *fixtur
 		f.executeSQL("INSERT INTO scans VALUES (randomblob(5000000))")
 	}
 	f.waitForArchive()
+	for _, node := range f.Nodes() { // After a restart in the outage, a node that had not compacted would keep its whole log.
+		f.waitForCompaction(node, 45e6)
+	}
 	unblock := f.blockDirectory(directory)
 	f.executeSQL("INSERT INTO notes VALUES ('during the outage')")
 	duringOutage = formatNow()

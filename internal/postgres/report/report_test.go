@@ -126,6 +126,7 @@ func (c *countingContext) Err() error {
 
 func TestCancellationEndsAReportAndReleasesItsMemory(t *testing.T) {
 	d := selectExecutor(openDatabase(t, createNumbersSQL), "required")
+	d.Leader.DisableKeepers()
 	d.MustRun("SELECT count(*) FROM numbers")
 	usedBytes := d.Leader.Database.SessionMemory.UsedBytes()
 	for _, checkCount := range []int64{3, 20, 200} {

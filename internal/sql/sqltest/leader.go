@@ -97,6 +97,14 @@ func (l *Leader) StartWriter() {
 	})
 }
 
+// DisableKeepers ends the periodic searches for expired rows and stale statistics, whose connections take memory for a moment.
+func (l *Leader) DisableKeepers() {
+	l.StopWriter()
+	l.Jobs.Close()
+	l.Jobs.ExpiryInterval, l.Jobs.StatisticsInterval = 24*time.Hour, 24*time.Hour
+	l.StartWriter()
+}
+
 // StopWriter ends the epoch.
 func (l *Leader) StopWriter() {
 	err := l.Writer.Stop()

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"quorate/internal/platform/scheduler"
@@ -11,5 +12,7 @@ import (
 func TestMain(m *testing.M) {
 	scheduler.Run(scheduler.PriorityPeer, func() {})
 	sqlite.StartSupervisor()
+	// A sync.Pool keeps a closed database reachable for two collections, so without a limit each one doubles the heap, up to 19 GiB.
+	debug.SetMemoryLimit(4 << 30)
 	m.Run()
 }

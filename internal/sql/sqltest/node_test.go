@@ -36,12 +36,12 @@ func newTestNode(t testing.TB, setup ...string) *testNode {
 
 func (n *testNode) checkFollowerAtEnd() {
 	follower := pagestoretest.OpenStore(n.t, pagestore.Options{})
-	n.t.Cleanup(func() {
+	n.t.Cleanup(sync.OnceFunc(func() { // It releases the stores, as in pagestoretest.OpenStore.
 		n.waitForCleanup()
 		n.Close() // A background step could otherwise commit during the comparison.
 		applyEntries(n.t, changeset.NewApplier(follower), follower, n.Entries)
 		requireEqual(n.t, hashPages(n.t, follower), hashPages(n.t, n.Store))
-	})
+	}))
 }
 
 func openTestNode(t testing.TB, options Options) *testNode {

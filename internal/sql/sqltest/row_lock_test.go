@@ -164,6 +164,7 @@ func TestEveryRowOfALargeQueryIsLockedWithinTheMemoryBudget(t *testing.T) {
 	const rowCount, lockAll = 40000, "SELECT 1 FROM seat FOR UPDATE"
 	budget := memory.NewBudget(64 << 20)
 	node := openTestNode(t, Options{Database: database.Options{SessionMemory: budget}})
+	node.DisableKeepers()
 	node.mustExecute(fmt.Sprintf("CREATE TABLE seat AS SELECT value FROM generate_series(1, %d)", rowCount))
 	holder, other := node.beginTransaction(), node.beginTransaction()
 	holder.runSQL(lockAll)

@@ -199,6 +199,7 @@ func TestTransactionCountAndIdleTimeAreBounded(t *testing.T) {
 
 func TestIdleConnectionsAreKeptForReuseAndThenClosed(t *testing.T) {
 	node := newTestNode(t, accountSchema)
+	node.DisableKeepers()
 	synctest.Test(t, func(t *testing.T) {
 		budget := node.Database.SessionMemory
 		initialBytes, transactions := budget.UsedBytes(), make([]testTransaction, 300)

@@ -4,6 +4,7 @@ import "testing"
 
 func TestWarmSessionsServeLaterVersions(t *testing.T) {
 	node := newTestNode(t, accountSchema)
+	node.DisableKeepers()
 	coldBytes := node.Database.SessionMemory.UsedBytes()
 	node.WarmReaders(t.Context(), 2)
 	warmBytes := node.Database.SessionMemory.UsedBytes()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,7 +46,8 @@ func OpenStore(t testing.TB, options pagestore.Options) *pagestore.Store {
 	}
 	store, err := pagestore.Open(directory, options)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() })
+	// The testing package keeps the cleanups of a parallel test until the last one has ended. OnceFunc releases the store.
+	t.Cleanup(sync.OnceFunc(func() { _ = store.Close() }))
 	return store
 }
 
