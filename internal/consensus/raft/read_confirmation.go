@@ -57,7 +57,11 @@ func (c *Core) handleReadRequest(message *Message) {
 	}
 }
 
+// mayExecuteReads needs an acknowledgement from a replica. No cold start waits for one, so its log can belong to an abandoned timeline.
 func (c *Core) mayExecuteReads(peer *progress) bool {
+	if !peer.isVoter && (!peer.hasAnswered || peer.isDiverged) && !mutation.IsEnabled(mutation.ConfirmReadForAnyReplica) {
+		return false
+	}
 	return c.log.latestView().PermitsReads(peer.incarnation) || mutation.IsEnabled(mutation.ConfirmReadForNonVoter)
 }
 

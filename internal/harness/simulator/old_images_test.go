@@ -15,6 +15,7 @@ import (
 
 var oldImageScenarios = []scenario{
 	{"newer disk returns after a cold start from old images", 3, runReturnOfAbandonedTimeline},
+	{"replica outlives a cold start from old images", 3, runReadOnAbandonedReplica},
 	{"disk misses more cold starts than a view lists", 3, func(s *script, a, b, c *host) {
 		s.usesTimelines = true
 		s.rebootAll()
@@ -299,4 +300,40 @@ func runRestoreOfMemory(s *script, a, b, c *host, restarted ...*host) {
 	s.expectNoService(b, c)
 	s.expectTrue(c.process.store.Continuity == identity.ContinuityErased, "the echo to reveal the rollback")
 	s.restoreFullStrength()
+}
+
+func runReadOnAbandonedReplica(s *script, a, b, c *host) {
+	s.usesTimelines = true
+	reader, voters := s.startReplicas(1)[0], []*host{a, b, c}
+	images, history := []volume{a.takeImage(), b.takeImage(), c.takeImage()}, copyState(&s.checker, nil)
+	for range 20 {
+		s.commitWrites(1)
+	}
+	s.runFor(200 * time.Millisecond)
+	s.connectOnly(voters...)
+	for offset, voter := range voters {
+		voter.cutPower()
+		voter.volume = images[offset]
+	}
+	s.dropPacketsInFlight()
+	s.checker = *history
+	s.startHosts(voters...)
+	s.commitWrites(1)
+
+	requestCount, dropsAcknowledgements := 0, true
+	s.interceptPacket = func(sent *packet) bool {
+		kind := sent.Message.Kind
+		if kind == raft.MessageReadRequest {
+			requestCount++
+		}
+		s.expectTrue(kind != raft.MessageReadReply || !sent.Message.IsGranted, "no read on the abandoned timeline")
+		return s.isAppendTo(sent, reader) || dropsAcknowledgements && sent.source == reader && kind == raft.MessageAcknowledge
+	}
+	s.healNetwork()
+	for step := range 200 {
+		dropsAcknowledgements = step < 100
+		reader.process.submitRead()
+		s.runFor(5 * time.Millisecond)
+	}
+	s.expectTrue(requestCount > 0, "the replica to request a read")
 }

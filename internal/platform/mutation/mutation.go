@@ -44,6 +44,7 @@ const (
 	ReadWithOldRound            Mutation = "read-with-old-round"
 	ConfirmFollowerWithOldRound Mutation = "confirm-follower-with-old-round"
 	ConfirmReadForNonVoter      Mutation = "confirm-read-for-non-voter"
+	ConfirmReadForAnyReplica    Mutation = "confirm-read-for-any-replica"
 	ReadOnNonVoter              Mutation = "read-on-non-voter"
 	ReadOnLeaderBeforeApply     Mutation = "read-on-leader-before-apply"
 	ReadOnFollowerBeforeApply   Mutation = "read-on-follower-before-apply"
