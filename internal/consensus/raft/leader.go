@@ -56,9 +56,14 @@ func (c *Core) becomeLeader() {
 		c.appendEntry(EntryNoOp, nil)
 		c.trackRows()
 	}
-	// Most peers already have the log, so the first entry goes out without a search.
+	// Most peers already have the log, so the first entry goes out without a search. No cold start waits for a member without
+	// a slot, so its log can belong to an abandoned timeline with the same terms. It gets no entry until it has acknowledged.
 	for _, peer := range c.leadership.peers {
-		peer.enterMode(modeStream, c.leadership.termStart)
+		mode, row := modeStream, c.log.latestView().Members.FindIncarnation(peer.incarnation)
+		if row != nil && !row.HasSlot && !peer.isVoter && !mutation.IsEnabled(mutation.StreamToAnyLearner) {
+			mode = modeSearch
+		}
+		peer.enterMode(mode, c.leadership.termStart)
 	}
 	if predecessor := c.leadership.findPeer(c.disconnectedLeader); predecessor != nil && !hasPredecessorAnswered {
 		predecessor.disconnectedAt = c.now

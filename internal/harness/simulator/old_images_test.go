@@ -317,8 +317,6 @@ func runReadOnAbandonedReplica(s *script, a, b, c *host) {
 	}
 	s.dropPacketsInFlight()
 	s.checker = *history
-	s.startHosts(voters...)
-	s.commitWrites(1)
 
 	requestCount, dropsAcknowledgements := 0, true
 	s.interceptPacket = func(sent *packet) bool {
@@ -327,8 +325,11 @@ func runReadOnAbandonedReplica(s *script, a, b, c *host) {
 			requestCount++
 		}
 		s.expectTrue(kind != raft.MessageReadReply || !sent.Message.IsGranted, "no read on the abandoned timeline")
-		return s.isAppendTo(sent, reader) || dropsAcknowledgements && sent.source == reader && kind == raft.MessageAcknowledge
+		s.expectTrue(!s.isAppendTo(sent, reader) || len(sent.Message.Entries) == 0, "no entry for the abandoned log")
+		return dropsAcknowledgements && sent.source == reader && kind == raft.MessageAcknowledge
 	}
+	s.startHosts(voters...)
+	s.commitWrites(1)
 	s.healNetwork()
 	for step := range 200 {
 		dropsAcknowledgements = step < 100

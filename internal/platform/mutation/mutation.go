@@ -45,6 +45,7 @@ const (
 	ConfirmFollowerWithOldRound Mutation = "confirm-follower-with-old-round"
 	ConfirmReadForNonVoter      Mutation = "confirm-read-for-non-voter"
 	ConfirmReadForAnyReplica    Mutation = "confirm-read-for-any-replica"
+	StreamToAnyLearner          Mutation = "stream-to-any-learner"
 	ReadOnNonVoter              Mutation = "read-on-non-voter"
 	ReadOnLeaderBeforeApply     Mutation = "read-on-leader-before-apply"
 	ReadOnFollowerBeforeApply   Mutation = "read-on-follower-before-apply"
