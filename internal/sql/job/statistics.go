@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"quorate/internal/sql/database"
 	"quorate/internal/sql/fileformat"
 	"quorate/internal/sql/session"
+	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
 	"quorate/internal/storage/pagestore"
 )
@@ -21,11 +23,13 @@ import (
 // See journal/decisions/postgres-statistics.md.
 const (
 	statisticsInterval = 5 * time.Second
-	// maxEstimatedTableCount and maxAnalyzedTableCount bound the work of one round.
-	maxEstimatedTableCount, maxAnalyzedTableCount = 256, 32
+	// maxEstimatedTableCount and maxSamplingTime bound the work of one round. Each round with a result empties the
+	// statement cache of every connection, so a large schema needs large rounds.
+	maxEstimatedTableCount = 256
+	maxSamplingTime        = 2 * time.Second
 	// A table is analyzed again when its size has changed by staleFactor. The estimates themselves can be off by half.
 	staleFactor = 4
-	// sampledStatisticsSQL lasts as long as the session, which the writer closes after an internal transaction.
+	// sampledStatisticsSQL lasts as long as the session.
 	sampledStatisticsSQL = "PRAGMA analysis_limit=4000"
 )
 
@@ -68,12 +72,16 @@ func (m *Manager) startStatisticsKeeper(e *epoch) {
 	keeper, interval := &statisticsKeeper{manager: m, epoch: e, attemptedRowCounts: map[string]int{}}, cmp.Or(m.StatisticsInterval, statisticsInterval)
 	m.keepers.Go(func() {
 		for timeutil.Sleep(e.Context, interval) {
-			// The new statistics would make a running job start again. A loop of short ones must not prevent them.
-			if len(m.findJobs(func(j *job) bool { return time.Since(j.getStatus().StartedAt) > time.Second })) == 0 {
+			if !m.hasLongJob() {
 				_ = keeper.runRound() // The next round tries again.
 			}
 		}
 	})
+}
+
+// hasLongJob postpones new statistics, which would make a running job start again. A loop of short jobs must not prevent them.
+func (m *Manager) hasLongJob() bool {
+	return len(m.findJobs(func(j *job) bool { return time.Since(j.getStatus().StartedAt) > time.Second })) > 0
 }
 
 const (
@@ -140,7 +148,7 @@ func (k *statisticsKeeper) findStaleTables() (rowCounts map[string]int, err erro
 func (k *statisticsKeeper) estimateTables(source *database.Database, version *pagestore.Version) (map[string]int, error) {
 	file, err := source.OpenFile(version)
 	rowCounts := map[string]int{}
-	for count := 0; count < min(len(k.tables), maxEstimatedTableCount) && len(rowCounts) < maxAnalyzedTableCount && err == nil; count++ {
+	for count := 0; count < min(len(k.tables), maxEstimatedTableCount) && err == nil; count++ {
 		k.nextIndex = (k.nextIndex + 1) % len(k.tables)
 		table := k.tables[k.nextIndex]
 		var size fileformat.TreeSize
@@ -155,23 +163,59 @@ func (k *statisticsKeeper) estimateTables(source *database.Database, version *pa
 	return rowCounts, err
 }
 
+// sampleTables analyzes tables on a private version, so that the writer only stores the result. It returns the statements
+// for that, and removes from rowCounts the tables that it has had no time for.
+func (k *statisticsKeeper) sampleTables(rowCounts map[string]int) (storeSQL string, err error) {
+	source := k.manager.database
+	version, err := source.AcquireLatest()
+	if err != nil {
+		return "", err
+	}
+	checkCanceled := func() *query.Error { return source.CheckCanceled(k.epoch.Context) }
+	connection := source.NewConnection(session.ModeSpeculative, checkCanceled, checkCanceled)
+	defer closeConnection(connection)
+	if err := connection.Attach(version); err != nil {
+		return "", err
+	}
+	var quotedNames []string
+	deadline := time.Now().Add(maxSamplingTime)
+	for name := range rowCounts {
+		if len(quotedNames) > 0 && time.Now().After(deadline) {
+			delete(rowCounts, name)
+			continue
+		}
+		if err := connection.Session.ExecuteTrusted(sampledStatisticsSQL + "; ANALYZE " + name + "; " + ddl.FormatRowCountUpdate(name)); err != nil {
+			return "", err
+		}
+		quotedNames = append(quotedNames, syntax.QuoteString(name))
+	}
+	return formatStatisticsReplacement(connection.Session, "tbl IN ("+strings.Join(quotedNames, ", ")+")")
+}
+
+// formatStatisticsReplacement returns the statements that copy the rows of sqlite_stat1 that match condition from
+// connection to a later version. They omit the tables and indexes that have been dropped since.
+func formatStatisticsReplacement(connection *session.Session, condition string) (string, error) {
+	rows := []string{"(NULL, NULL, NULL)"} // VALUES needs a row, and an empty table has none.
+	err := connection.ForEachRow("SELECT format('(%Q, %Q, %Q)', tbl, idx, stat) FROM sqlite_stat1 WHERE "+condition, func(row []query.Value) error {
+		rows = append(rows, getText(row[0]))
+		return nil
+	})
+	return fmt.Sprintf("ANALYZE sqlite_schema; DELETE FROM sqlite_stat1 WHERE %[1]s; DELETE FROM sqlite_stat4 WHERE %[1]s; "+
+		"INSERT INTO sqlite_stat1 SELECT * FROM (VALUES %[2]s) WHERE coalesce(column2, column1) IN (SELECT name FROM sqlite_schema)",
+		condition, strings.Join(rows, ", ")), err
+}
+
 func (k *statisticsKeeper) runRound() error {
 	rowCounts, err := k.findStaleTables()
 	if len(rowCounts) == 0 || err != nil {
 		return err
 	}
-	var sql strings.Builder
-	for name := range rowCounts {
-		sql.WriteString("; ANALYZE " + name + "; " + ddl.FormatRowCountUpdate(name))
+	storeSQL, err := k.sampleTables(rowCounts)
+	if err != nil || k.manager.hasLongJob() {
+		return err
 	}
 	_, runError, commitError := k.epoch.RunStep(func(head *writer.Head) error {
-		if head.SchemaVersion() != k.schemaVersion {
-			return errConflict
-		}
-		err := head.RunInternalTransaction(nil, func(connection *session.Session) error {
-			return connection.ExecuteTrusted(sampledStatisticsSQL + sql.String())
-		})
-		if err != nil {
+		if err := head.RunInternalTransaction(nil, func(connection *session.Session) error { return connection.ExecuteTrusted(storeSQL) }); err != nil {
 			return err
 		}
 		return head.RecordSchemaChange(&writer.Command{}) // Open transactions continue.

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,4 +38,23 @@ func TestStatisticsOfPostgresTablesFollowTheirSize(t *testing.T) {
 	d.MustRun("ANALYZE simple")
 	d.MustRun("INSERT INTO simple SELECT generate_series(2, 8000)")
 	waitForStatistics("CAST(stat AS INTEGER) BETWEEN 6000 AND 10000", "1")
+}
+
+// Each round empties the statement caches of all connections.
+func TestOneRoundStoresTheStatisticsOfManyTables(t *testing.T) {
+	const tableCount = 40
+	node := newTestNode(t, "SELECT 1")
+	node.Jobs.StatisticsInterval = time.Hour
+	node.restartWriter()
+	var statements []string
+	for index := range tableCount {
+		statements = append(statements, fmt.Sprintf("CREATE TABLE t%d (a int, b int, UNIQUE (a, b))", index), fmt.Sprintf("INSERT INTO t%d VALUES (1, 1)", index))
+	}
+	node.CreateDatabase("shop", statements...)
+	node.Jobs.StatisticsInterval = time.Millisecond
+	node.restartWriter()
+	require.WaitUntil(t, time.Minute, "the first round", func() bool {
+		return node.querySQL("SELECT count(*) FROM sqlite_schema WHERE name = 'sqlite_stat1'") == "1"
+	})
+	requireEqual(t, node.querySQL("SELECT count(*), min(stat), max(stat) FROM sqlite_stat1"), fmt.Sprint(tableCount, ",1000 1 1,1000 1 1"))
 }
