@@ -21,8 +21,6 @@ const (
 	minIdleConnections    = 32
 	idleConnectionTimeout = 10 * time.Second
 	trimInterval          = time.Second
-	// A retained connection needs its own copy of the schema, so only small schemas have any.
-	retainedConnectionsPerProcessor, maxRetainedTableCount = 8, 128
 )
 
 // pooledConnection serves one transaction at a time, usually for one statement.
@@ -38,8 +36,6 @@ type pooledConnection struct {
 	isListed bool
 	// holdsOpenPermit is set from its creation until its first transaction has attached it.
 	holdsOpenPermit bool
-	// isRetained says that connectionPool.retainedCount includes it.
-	isRetained bool
 }
 
 // connectionPool lends connections. Their number follows the statements that run at once, and not the open
@@ -49,8 +45,7 @@ type connectionPool struct {
 	// openPermits is a semaphore that bounds the connections that are being opened.
 	openPermits chan struct{}
 	// released is unbuffered. It serves the transactions that wait for openPermits.
-	released      chan *pooledConnection
-	retainedCount atomic.Int64
+	released chan *pooledConnection
 
 	// recent holds hints, so that a processor gets the connection that is in its cache. They may be in use.
 	recent      sync.Pool
@@ -142,25 +137,8 @@ func (p *connectionPool) newConnection() *pooledConnection {
 	return connection
 }
 
-// tryToRetain reports whether the transaction of connection may keep it between statements.
-func (p *connectionPool) tryToRetain(connection *pooledConnection) bool {
-	if p.database.SessionMemory.IsScarce() {
-		return false
-	}
-	if !connection.isRetained && p.retainedCount.Load() < int64(retainedConnectionsPerProcessor*scheduler.GetProcessorCount()) &&
-		connection.Session.CountTables() <= maxRetainedTableCount {
-		connection.isRetained = true
-		p.retainedCount.Add(1)
-	}
-	return connection.isRetained
-}
-
 // release takes back a detached connection.
 func (p *connectionPool) release(connection *pooledConnection) {
-	if connection.isRetained {
-		connection.isRetained = false
-		p.retainedCount.Add(-1)
-	}
 	if connection.claims = nil; connection.Session != nil {
 		connection.Session.Locker, connection.Session.IsLocked = nil, nil
 	}

@@ -127,9 +127,7 @@ func (t *Transaction) lockForCall(ctx context.Context) error {
 func (t *Transaction) unlockAfterCall() {
 	t.readCommitted.isConfirmed = false
 	if t.endReason == nil {
-		if !t.retainConnectionLocked() {
-			t.disconnectLocked()
-		}
+		t.disconnectLocked()
 		t.idleTimer.Reset(t.manager.options.IdleTimeout)
 	}
 	t.mutex.Unlock()

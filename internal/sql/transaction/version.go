@@ -16,7 +16,7 @@ import (
 // A transaction's private copy of the database is the result of its log on the version t.base. It is in one of
 // three states:
 //
-//	attached    t.connection holds it, during a call, because it cannot be suspended, or while the pool can spare it
+//	attached    t.connection holds it, during a call or because it cannot be suspended
 //	suspended   t.suspended holds it, and the connection serves other transactions
 //	discarded   neither does, and the next call replays the log
 
@@ -61,14 +61,6 @@ func (t *Transaction) acquireConnectionLocked(schemaVersion uint64) (err error) 
 		}
 	}
 	return err
-}
-
-// retainConnectionLocked reports whether the private copy stays attached until the next call. That spares a long
-// transaction the suspension and a cold page cache. Read committed suspends after each statement to be able to undo the next.
-func (t *Transaction) retainConnectionLocked() bool {
-	const minStatementCount = 4
-	return !t.readCommitted.isActive && len(t.log.Observations) >= minStatementCount && t.isAttached() &&
-		t.manager.connections.tryToRetain(t.connection)
 }
 
 // disconnectLocked returns the connection to the pool, unless the private copy cannot leave it.
