@@ -14,12 +14,20 @@ func TestStatisticsOfPostgresTablesFollowTheirSize(t *testing.T) {
 	node := newTestNode(t, "CREATE TABLE plain (a); INSERT INTO plain VALUES (1)")
 	node.Jobs.StatisticsInterval = time.Millisecond
 	node.restartWriter()
+	readSchemaVersion := func() uint64 { // The catalog is refreshed only after a query can see the statistics.
+		version, err := node.Database.AcquireLatest()
+		require.NoError(t, err)
+		defer version.Release()
+		_, state, err := node.Database.OpenLivePages(version)
+		require.NoError(t, err)
+		return state.SchemaVersion()
+	}
 	waitForStatistics := func(columns, expected string) {
 		t.Helper()
 		require.WaitUntil(t, time.Minute, columns+" is "+expected, func() bool { return node.querySQL("SELECT "+columns+" FROM sqlite_stat1") == expected })
-		version := node.Database.Catalog().SchemaVersion()
+		version := readSchemaVersion()
 		time.Sleep(30 * node.Jobs.StatisticsInterval)
-		requireEqual(t, node.Database.Catalog().SchemaVersion(), version) // The table is not analyzed again.
+		requireEqual(t, readSchemaVersion(), version) // The table is not analyzed again.
 	}
 	description, err := node.Describe(t.Context(), &query.Statement{SQL: "SELECT 1"})
 	require.NoError(t, err)
