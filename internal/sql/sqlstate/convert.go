@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/query"
+	"quorate/internal/storage/diskspace"
 )
 
 var codesByClass = map[query.Class]Code{
@@ -82,6 +83,9 @@ func ConvertError(err error) *Error {
 			return decoded
 		}
 		return &Error{Code: classifySQLiteError(queryError), Message: err.Error()}
+	}
+	if found && diskspace.IsFullError(queryError) {
+		return &Error{Code: DiskFull, Message: err.Error()}
 	}
 	if query.IsKeyReuse(err) {
 		return &Error{Code: IdempotencyKeyUsed, Message: err.Error() + ", or by an earlier run of this transaction with other results; this one changed nothing"}

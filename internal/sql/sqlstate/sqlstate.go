@@ -19,6 +19,8 @@ const (
 	NotExecuted Code = "57P03"
 	// InsufficientResources means that the request was refused because of overload.
 	InsufficientResources Code = "53000"
+	// DiskFull means that the request was refused for lack of disk space.
+	DiskFull Code = "53100"
 	// OutcomeUnknown means that the transaction may or may not commit.
 	OutcomeUnknown Code = "40003"
 	// IdempotencyKeyUsed means that another write has taken effect under the key. PostgreSQL has no such code.
