@@ -149,9 +149,10 @@ func (a *archiveManager) runArchiver(ctx context.Context) {
 
 func (a *archiveManager) archiveTerm(ctx context.Context, state *replicator.State) {
 	a.machine.WaitForClockQuorum(ctx)
+	timeline := state.LatestView.GetTimeline()
 	leadership := archiver.Leadership{
 		ClusterName: a.config.ClusterName, ClusterID: state.ClusterID.String(), Incarnation: a.self.Incarnation().String(), Term: uint64(state.Term),
-		Timeline: archive.Timeline(state.LatestView.GetTimeline()), DiscardedClusterIDs: a.config.DiscardedClusterIDs,
+		Timeline: archive.Timeline{ID: timeline.ID, StartIndex: timeline.StartIndex}, DiscardedClusterIDs: a.config.DiscardedClusterIDs,
 	}
 	for _, replacedID := range state.CommittedView.ReplacedIDs {
 		leadership.FencedClusterIDs = append(leadership.FencedClusterIDs, replacedID.String())

@@ -84,7 +84,7 @@ func EncodeView(view *View) []byte {
 		}
 		buffer = codec.AppendUint(buffer, uint64(len(view.Timelines)))
 		for _, timeline := range view.Timelines {
-			buffer = codec.AppendUint(codec.AppendUint(buffer, timeline.ID), timeline.StartIndex)
+			buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, timeline.ID), timeline.StartIndex), timeline.ForkIndex)
 		}
 	}
 	return buffer
@@ -120,7 +120,7 @@ func DecodeView(data []byte) (*View, error) {
 			view.ReplacedIDs = append(view.ReplacedIDs, ReadIdentifier(&reader))
 		}
 		for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-			view.Timelines = append(view.Timelines, Timeline{ID: reader.ReadUint(), StartIndex: reader.ReadUint()})
+			view.Timelines = append(view.Timelines, Timeline{ID: reader.ReadUint(), StartIndex: reader.ReadUint(), ForkIndex: reader.ReadUint()})
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -14,7 +14,7 @@ import (
 
 // HistoryFields are what a probe reply says about its sender's log. Releases before 0.6.0 ignore them and send zeros.
 type HistoryFields struct {
-	// Timeline is that of the last entry that the sender knows to be committed.
+	// Timeline is that of the last entry that the sender knows to be committed. The wire format omits its ForkIndex.
 	Timeline membership.Timeline
 	// Age is a LogAge.
 	Age uint64
@@ -88,7 +88,7 @@ func (c *Core) assignTimelines(view *membership.View) {
 	view.Timelines = latest.Timelines
 	isFirstBinding := view.Reason == ReasonColdStart && view.IsJoint() && Index(latest.GetTimeline().StartIndex) < c.leadership.termStart
 	if isFirstBinding && (c.safeguards.history.usesTimelines || latest.NeedsRelease060()) {
-		view.BeginTimeline(c.config.Random.Uint64())
+		view.BeginTimeline(membership.Timeline{ID: c.config.Random.Uint64(), StartIndex: view.Index, ForkIndex: uint64(c.leadership.termStart)})
 	}
 }
 

@@ -45,10 +45,8 @@ func BuildRecovery(
 		ChangedAt: now, Reason: fmt.Sprintf(recoveryReasonFormat, previous.ClusterID, self.NodeID, checkpoint.Term),
 		ReplacedIDs: replacedIDs, Timelines: previous.Timelines,
 	}
-	if previous.NeedsRelease060() {
-		view.BeginTimeline(xxh3.Hash(clusterID[:]))
-		view.Timelines[len(view.Timelines)-1].StartIndex++ // The view reuses the index of an entry that has taken effect.
-	}
+	// The view reuses the index of an entry that has taken effect. Its only member reads timelines, whatever the cluster version was.
+	view.BeginTimeline(membership.Timeline{ID: xxh3.Hash(clusterID[:]), StartIndex: view.Index + 1, ForkIndex: view.Index + 1})
 	checkpoint.View = membership.EncodeView(view)
 	hardState := &raft.HardState{Term: max(term, checkpoint.Term), ClusterID: clusterID}
 	return raft.Write{HardState: hardState, Reset: &checkpoint, Commit: checkpoint.Index}, nil

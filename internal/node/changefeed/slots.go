@@ -197,7 +197,7 @@ func (s *Service) checkPosition(slot *change.Slot, position change.Position) err
 	switch {
 	case position.SlotID != slot.ID:
 		return NewPositionError("position %s belongs to another slot than %s, or to an earlier slot of that name", position, slot.Name)
-	case position.Index > s.config.Machine.Database.MaxPublishedIndex() || !s.getView().IncludesIndex(position.Timeline, position.Index):
+	case position.Index > s.config.Machine.Database.MaxPublishedIndex() || !s.getView().IncludesPosition(position.Timeline, position.Index):
 		return NewPositionError("position %s belongs to a history that this cluster has lost in a recovery or a restore of old disks", position)
 	}
 	return nil
