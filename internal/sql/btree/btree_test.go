@@ -67,7 +67,7 @@ func createTree(t *testing.T, reservedBytes int, sql string) (Tree, *memoryFile)
 	return Tree{File: file, Store: store, Root: 1}, store
 }
 
-// checkWithSQLite has SQLite check the file, and count the rows of its table t.
+// checkWithSQLite has SQLite check a copy of the file, and count and delete the rows of its table t.
 func (f *memoryFile) checkWithSQLite(t *testing.T, file *fileformat.File, expectedCount int) {
 	t.Helper()
 	pages, firstTrunk := slices.Clone(f.pages), uint32(0)
@@ -92,6 +92,8 @@ func (f *memoryFile) checkWithSQLite(t *testing.T, file *fileformat.File, expect
 	if expected := fmt.Sprint("ok", expectedCount); !statement.Step() || statement.ColumnText(0) != expected {
 		t.Fatalf("SQLite reports %q (%v), expected %q", statement.ColumnText(0), statement.Err(), expected)
 	}
+	// A deletion checks more than integrity_check does, such as that no free block begins the content of a page.
+	require.NoError(t, cmp.Or(statement.Reset(), connection.Exec("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; DELETE FROM t WHERE typeof(a) <> ''")))
 }
 
 func drawValue(random *rand.Rand) query.Value {
@@ -238,5 +240,24 @@ func TestConcatenatedTablesOfAnyHeightsAreValid(t *testing.T) {
 			require.NoError(t, first.Concatenate(second))
 			store.checkWithSQLite(t, first.File, firstCount+secondCount)
 		}
+	}
+}
+
+func TestSQLiteDeletesTheRestOfALeafAfterAnyDeletions(t *testing.T) {
+	const entryCount = 5
+	encodeEntry := func(key int) []byte { return AppendRecord(nil, []query.Value{query.NewText(fmt.Sprint("key ", key))}) }
+	for deletedKeys := range 1 << entryCount {
+		tree, store := createTree(t, 0, "CREATE TABLE t (a PRIMARY KEY) WITHOUT ROWID")
+		index, remainingCount := NewIndex(tree, Order{NewField("BINARY", false)}), entryCount
+		for key := range entryCount {
+			require.NoError(t, index.Insert(encodeEntry(key)))
+		}
+		for key := entryCount - 1; key >= 0; key-- {
+			if deletedKeys>>key&1 == 1 {
+				require.NoError(t, index.Delete(encodeEntry(key)))
+				remainingCount--
+			}
+		}
+		store.checkWithSQLite(t, tree.File, remainingCount)
 	}
 }

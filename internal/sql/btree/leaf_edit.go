@@ -35,8 +35,8 @@ func (p *storedPage) insertInPlace(index int, cell []byte) bool {
 	return true
 }
 
-// deleteInPlace turns a cell of cellBytes into a free block. It returns false if the leaf would be empty, or if the block
-// would have to be joined with another.
+// deleteInPlace turns a cell of cellBytes into free space. It returns false if the leaf would be empty, or if that space
+// would have to be joined with a free block.
 func (p *storedPage) deleteInPlace(index, cellBytes int) bool {
 	const minGapBytes = 4
 	start, sizeBytes := p.getField(rightChildOffset+cellOffsetBytes*index), max(cellBytes, minCellBytes)
@@ -49,9 +49,13 @@ func (p *storedPage) deleteInPlace(index, cellBytes int) bool {
 		return false
 	}
 	clear(p.content[start:][:sizeBytes])
-	p.setField(start, next)
-	p.setField(start+2, sizeBytes)
-	p.setField(link, start)
+	if start == p.getField(contentStartOffset) { // SQLite reports corruption when it joins a cell with a free block there.
+		p.setField(contentStartOffset, start+sizeBytes)
+	} else {
+		p.setField(start, next)
+		p.setField(start+2, sizeBytes)
+		p.setField(link, start)
+	}
 	p.cellCount--
 	offsets := p.getCellOffsets(index)
 	clear(offsets[copy(offsets, offsets[cellOffsetBytes:]):])
