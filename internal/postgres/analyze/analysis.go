@@ -44,6 +44,8 @@ type analysis struct {
 // statementState is what a statement shares with its stored texts.
 type statementState struct {
 	expressionBudget int
+	// storedBytes sums the sizes of the stored texts so far.
+	storedBytes int
 	// usesCollations says that a column of one of its tables has a linguistic collation.
 	usesCollations bool
 }
@@ -112,6 +114,7 @@ func (a *analysis) newStoredScope(stored *catalog.Expression) *scope {
 	if a.storedDepth == maxViewDepth {
 		fail(sqlstate.InvalidObjectDefinition, "views are recursive or nested more than %d levels deep", maxViewDepth)
 	}
+	a.storedBytes += len(stored.SQL)
 	return &scope{analysis: &analysis{Context: Context{Scope: a.Scope.GetExpressionScope(stored), Types: a.Types},
 		location: -1, storedDepth: a.storedDepth + 1, statementState: a.statementState}}
 }

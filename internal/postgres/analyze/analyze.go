@@ -45,6 +45,7 @@ func AnalyzeStatement(c Context, node *ast.Node) (*ir.Statement, error) {
 		}
 		statement.ParameterTypes = s.parameters.listTypes()
 		attachIndexes(s, statement)
+		statement.TextBytes = len(c.SQL) + s.storedBytes
 		refuseLinguisticUses(s, func(w ir.Walker) { w.WalkStatement(statement) })
 		return statement
 	})

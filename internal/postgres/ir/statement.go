@@ -16,6 +16,8 @@ type Statement struct {
 	ParameterTypes []*types.Type
 	// Literals has an element for each literal of the text.
 	Literals []Literal
+	// TextBytes is the size of the text, and of each view and stored expression that it uses.
+	TextBytes int
 }
 
 // GetColumns returns the columns of the result.

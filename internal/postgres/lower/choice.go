@@ -48,7 +48,7 @@ func compileChoice(p *planner, c *joinplan.Choice) (compiled choice) {
 	isLiteralBound := make([]bool, len(p.isLiteralBound))
 	compileProbe := func(probe *ir.Query, hints joinplan.Hints) Step {
 		hints.Temporary = nil
-		own := &planner{plan: &Plan{}, statement: &ir.Statement{Query: probe, Database: p.statement.Database}, isLiteralBound: isLiteralBound, hints: hints, renderedBytes: p.renderedBytes}
+		own := &planner{plan: &Plan{}, statement: &ir.Statement{Query: probe, Database: p.statement.Database, TextBytes: p.statement.TextBytes}, isLiteralBound: isLiteralBound, hints: hints, renderedBytes: p.renderedBytes}
 		r := own.newRenderer()
 		sql := renderQuery(r, probe, queryOptions{isOutermost: true})
 		p.renderedBytes = own.renderedBytes

@@ -18,6 +18,8 @@ const (
 	// The SQL of an expression can grow exponentially where operands are repeated. maxRenderedBytes bounds the sum over
 	// all expressions and their operands, and so the work.
 	maxExpressionBytes, maxRenderedBytes = 16 << 20, 64 << 20
+	// Some of SQLite's work is quadratic, so one expression is also limited to a constant and a multiple of the text's size.
+	baseExpressionBytes, maxExpansionFactor = 1 << 20, 64
 	// maxArgumentCount leaves room, within SQLite's limit of 1,000, for the OID of a function and those of the types.
 	maxArgumentCount = 499
 )
@@ -28,8 +30,12 @@ func renderExpr(r *renderer, expression ir.Expr) string {
 	if sql == "" {
 		sql = renderNode(r, expression)
 	}
-	if r.renderedBytes += len(sql); r.renderedBytes > maxRenderedBytes || len(sql) > maxExpressionBytes {
-		panic(failure{query.NewSQLError(sqlstate.StatementTooComplex, "statement is too complex: its expressions compile to more than %d MiB", maxExpressionBytes>>20)})
+	limit := maxExpressionBytes
+	if r.statement != nil {
+		limit = min(limit, baseExpressionBytes+maxExpansionFactor*r.statement.TextBytes)
+	}
+	if r.renderedBytes += len(sql); r.renderedBytes > maxRenderedBytes || len(sql) > limit {
+		panic(failure{query.NewSQLError(sqlstate.StatementTooComplex, "statement is too complex: its expressions compile to more than %d MiB", limit>>20)})
 	}
 	return sql
 }

@@ -98,6 +98,7 @@ type planner struct {
 	statement      *ir.Statement
 	aliasCount     int
 	renderedBytes  int
+	copies         copyLimit
 	isLiteralBound []bool
 	// sharedTables holds the common tables of the outermost WITH, which any step may read.
 	sharedTables map[*ir.CommonTable]*sharedTable

@@ -18,7 +18,7 @@ var nestedForms = strings.Split(`(@);@ + 1;- @;abs(@);(@)::bigint::int;coalesce(
 	`(date '2000-01-01' + (@) IS DISTINCT FROM now())::int;(ARRAY[@])[1];('{1}'::int[])[@];(ROW(@, 1)).f1;length(substring((@)::text FROM 1 FOR 2));length(overlay((@)::text PLACING 'x' FROM 1));`+
 	`length(JSON_OBJECT('a': @)::text);JSON_VALUE(to_jsonb(@), '$' RETURNING int);(jsonb_populate_record(NULL::a, to_jsonb(@))).k;twice(@);`+
 	`(SELECT @);((SELECT @) + 1);(SELECT @ FROM a);(SELECT max(@) FROM a);(SELECT @ FROM a GROUP BY ROLLUP (id, k));(SELECT count(*)::int FROM a WHERE k = @ GROUP BY CUBE (id, j));`+
-	`(SELECT DISTINCT ON (k) @ FROM a ORDER BY k, 1);(SELECT @ FROM a ORDER BY k LIMIT 1);(SELECT id FROM a ORDER BY @ FETCH FIRST ROW WITH TIES);(SELECT 1 LIMIT @);`+
+	`(SELECT DISTINCT ON (k) @ FROM a ORDER BY k, 1);(SELECT @ FROM a ORDER BY k LIMIT 1);(SELECT @ FROM a ORDER BY 1);(SELECT @ FROM a GROUP BY 1);(SELECT id FROM a ORDER BY @ FETCH FIRST ROW WITH TIES);(SELECT 1 LIMIT @);`+
 	`(SELECT sum(@) OVER (ORDER BY n RANGE 1 PRECEDING)::int FROM a);(SELECT lag(1, @, 2) OVER () FROM a);(SELECT min(id) + max(id) FROM a WHERE k = @);`+
 	`(SELECT 1 FROM a WHERE id IN (SELECT @ FROM b));(SELECT 1 FROM a WHERE EXISTS (SELECT FROM b WHERE a_id = a.id AND id = 1 AND k = @));(SELECT 1 FROM a WHERE NOT (k <> @ OR 1 = 2));`+
 	`(SELECT 1 FROM a WHERE k > 0 AND 1 / (@) > 0 AND 2 / j > 0);(SELECT 1 FROM a WHERE d = now() + (@) * interval '1 day');(SELECT 1 FROM jobs WHERE state = 'x' AND priority = @ ORDER BY id LIMIT 1);`+

@@ -47,6 +47,7 @@ func renderPackedTable(r *renderer, sql string, columnCount int) (table string, 
 // renderIterations recurses over one row for each iteration. That has the iteration's packed rows in c1, and for a
 // UNION without ALL those of the earlier ones in c2.
 func renderIterations(r *renderer, table *ir.CommonTable) string {
+	defer r.copies.leaveLevels(r.copies.enterLevels(1))
 	q, name, previous := table.Query, r.newAlias(), r.newAlias()
 	operation, options := q.SetOperation, queryOptions{isCompared: !q.SetOperation.IsAll}
 	selectRows := func(packed string) string {

@@ -27,6 +27,7 @@ type selectBuilder struct {
 }
 
 func renderSelect(r *renderer, q *ir.Query, options queryOptions) string {
+	r.copies.addKeys(q)
 	s := q.Select
 	b := &selectBuilder{renderer: r, query: q, sources: ir.ListSources(s.From...), pending: q.ListOutputs(),
 		hasAggregates: s.IsGrouped, having: ir.SplitConjunction(s.Having)}

@@ -54,6 +54,9 @@ func TestStatementsThatExpandExponentiallyAreRefused(t *testing.T) {
 	}{
 		{"SELECT " + nestRepeatedly("(%s BETWEEN 0 AND 1)::integer", "k", 40) + " FROM a", sqlstate.StatementTooComplex},
 		{"SELECT " + nestRepeatedly("(%s, 1) NOT IN (SELECT true, 1)", "true", 22), sqlstate.StatementTooComplex},
+		{"SELECT " + nestRepeatedly("(SELECT %s FROM a ORDER BY 1 LIMIT 1)", "id", 22), sqlstate.StatementTooComplex},
+		{"SELECT " + nestRepeatedly("(WITH RECURSIVE w (x) AS (SELECT 1 UNION SELECT DISTINCT ON (x) %s FROM w) TABLE w)", "1", 22), sqlstate.StatementTooComplex},
+		{"SELECT " + nestRepeatedly("(date '2000-01-01' + (%s) IS DISTINCT FROM now())::integer", "k", 15) + " FROM a", sqlstate.StatementTooComplex},
 		{doublingTables + " SELECT count(*) FROM b JOIN c40 ON c40.id = b.k", sqlstate.FeatureNotSupported},
 	} {
 		_, err := database.Run(test.sql)

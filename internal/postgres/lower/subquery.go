@@ -13,6 +13,9 @@ import (
 
 // renderSubquery may return false for NULL if isFilter is set.
 func renderSubquery(r *renderer, node *ir.Subquery, isFilter bool) string {
+	if r.copies.isCopied[node] {
+		defer r.copies.leaveLevels(r.copies.enterLevels(1))
+	}
 	source := node.Source
 	switch node.Kind {
 	case ir.SubqueryExists:
@@ -67,6 +70,10 @@ func splitMembershipTest(node *ir.Subquery) (pairs []*ir.Call, keyword string) {
 
 func renderMembershipTest(r *renderer, node *ir.Subquery, pairs []*ir.Call, keyword string, isFilter bool) string {
 	var left, right []string
+	isRepeated := len(pairs) > 1 && (!isFilter || node.Kind == ir.SubqueryAll) && !ir.GetUsage(node).IsVolatile
+	if isRepeated { // The SQL has the subquery three times.
+		defer r.copies.leaveLevels(r.copies.enterLevels(2))
+	}
 	from := placeDerivedTable(r, node.Source, false)
 	for _, pair := range pairs {
 		leftSQL, rightSQL := renderOperands(r, pair)
@@ -78,7 +85,7 @@ func renderMembershipTest(r *renderer, node *ir.Subquery, pairs []*ir.Call, keyw
 	}
 	formatTest := func(filter string) string { return "((" + joinList(left) + ") IN (" + subquery + filter + "))" }
 	test := formatTest("")
-	if (!isFilter || node.Kind == ir.SubqueryAll) && !ir.GetUsage(node).IsVolatile {
+	if isRepeated {
 		// To tell false from NULL for a row that it does not find, SQLite scans the subquery. Only its rows with nulls matter.
 		test = "CASE WHEN " + test + " THEN 1 WHEN " + strings.Join(left, " IS NOT NULL AND ") + " IS NOT NULL THEN " +
 			formatTest(" WHERE "+strings.Join(right, " IS NULL OR ")+" IS NULL") + " ELSE " + test + " END"
