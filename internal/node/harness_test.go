@@ -65,6 +65,7 @@ func newTestNode(t *testing.T, nodeID membership.NodeID) *testNode {
 	}}
 	t.Cleanup(func() {
 		n.stop()
+		n.Node = nil // The testing package keeps the cleanups of a parallel test until the last one has ended.
 		require.NoError(t, os.RemoveAll(runtimeDirectory))
 	})
 	return n
