@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrInvalidTransfer is wrapped by errors about received pages. It implies no local damage.
@@ -26,6 +27,7 @@ type Import struct {
 	// idleWriters holds each of writers that no StoreGroup uses. Whoever takes all of them excludes StoreGroup.
 	idleWriters chan *importWriter
 	writers     []*importWriter
+	queueLimit  atomic.Pointer[deviceQueueLimit]
 
 	mutex       sync.Mutex // It guards the fields below and Store.segments.
 	description Description

@@ -3,6 +3,8 @@ package pagestore
 import (
 	"cmp"
 	"os"
+	"slices"
+	"time"
 
 	"quorate/internal/storage/filesystem"
 )
@@ -25,6 +27,19 @@ type importWriter struct {
 	bypassesKernelCache bool
 	buffer              []byte // Records that follow the end of segment.
 	isSynced            bool
+}
+
+// deviceQueueLimit admits one write-back of writeStepBytes at a time until endTime.
+type deviceQueueLimit struct {
+	endTime time.Time
+	permit  chan struct{}
+}
+
+// LimitDeviceQueue keeps as little in the device's queue as a checkpoint does, for duration. That spares the syncs of
+// a log on the same device, and lowers the rate on a device with a high latency. It does not apply to an import that
+// exceeds the kernel's cache.
+func (i *Import) LimitDeviceQueue(duration time.Duration) {
+	i.queueLimit.Store(&deviceQueueLimit{endTime: time.Now().Add(duration), permit: make(chan struct{}, 1)})
 }
 
 func (i *Import) openWriters() {
@@ -121,8 +136,8 @@ func (w *importWriter) writePrefix(byteCount int) error {
 	var writeErr, writeBackErr error
 	if w.direct != nil {
 		_, writeErr = w.direct.WriteAt(w.buffer[:byteCount], w.segment.size)
-	} else if _, writeErr = w.segment.file.WriteAt(w.buffer[:byteCount], w.segment.size); writeErr == nil {
-		writeBackErr = w.segment.file.WriteBack(w.segment.size, int64(byteCount))
+	} else {
+		writeErr, writeBackErr = w.writeThroughKernelCache(w.buffer[:byteCount])
 	}
 	if err := w.classifyErrors(writeErr, writeBackErr); err != nil {
 		return err
@@ -132,6 +147,33 @@ func (w *importWriter) writePrefix(byteCount int) error {
 	w.owner.store.counters.diskBytes.Add(int64(byteCount))
 	w.owner.store.counters.writtenBytes.Add(int64(byteCount))
 	return nil
+}
+
+// writeThroughKernelCache appends content to the file of w.segment, within any limit of Import.LimitDeviceQueue.
+func (w *importWriter) writeThroughKernelCache(content []byte) (writeErr, writeBackErr error) {
+	file, offset, stepBytes := w.segment.file, w.segment.size, len(content)
+	limit := w.owner.queueLimit.Load()
+	isLimited := limit != nil && time.Now().Before(limit.endTime)
+	if isLimited {
+		stepBytes = writeStepBytes
+	}
+	for step := range slices.Chunk(content, stepBytes) {
+		if _, err := file.WriteAt(step, offset); err != nil {
+			return err, nil
+		}
+		if isLimited {
+			limit.permit <- struct{}{}
+		}
+		err := file.WriteBack(offset, int64(len(step)))
+		if isLimited {
+			<-limit.permit
+		}
+		if err != nil {
+			return nil, err
+		}
+		offset += int64(len(step))
+	}
+	return nil, nil
 }
 
 // flushBuffer writes the buffer, with the padding that a direct write needs.

@@ -21,6 +21,9 @@ const (
 	// spread evenly over spreadDuration, or covers minSpreadRate bytes of pages per second if that is faster.
 	spreadDuration = 2500 * time.Millisecond
 	minSpreadRate  = 512 << 20
+	// For the same reason, the receiver limits its device's queue for queueLimitDuration. On a device with a high
+	// latency, that lengthens the transfer by less than this (journal/decisions/standard-tail.md).
+	queueLimitDuration = 12 * time.Second
 )
 
 // latencyThresholds are the latencies above which clients suffer. A limit of 0 is unknown.

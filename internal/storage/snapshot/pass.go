@@ -104,6 +104,9 @@ func (r *receiver) startInspectors(p *pass) (stop func()) {
 	if r.progress.Pass == 1 {
 		interval = r.options.Pacer.getSpreadInterval(p.remainingPages)
 	}
+	if interval > 0 {
+		r.importer.LimitDeviceQueue(queueLimitDuration)
+	}
 	inspectors.Go(func() {
 		defer close(groups)
 		for group := range allGroups {
