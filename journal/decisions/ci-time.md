@@ -107,14 +107,14 @@ Question: which tests fail in one of 10 to 50 runs? One machine makes ten full r
 Machines of 8 cores looped the tests of one stage in random order, with the load of CI: a cluster test on each pair of processors, or a package on each processor.
 Four of them ran a server that stalls its log writes and its applying at random for up to 100 ms. Tests that need Go modules or external clients ran on one other machine.
 
-At 2e5b6704 that made about 10,500 runs of cluster tests (2,800 of them with stalls), 2,800 of unit packages and 1,600 of packages under the race detector.
+At 2e5b6704 that made about 10,500 runs of cluster tests (2,700 of them with stalls), 2,800 of unit packages and 1,600 of packages under the race detector.
 
 | Test | Failures | Cause | Change |
 |---|---|---|---|
-| `TestConcurrentJobsAndShortWritesEqualSerialExecution` | 1 of about 15, then 51 of 450 with 12 processes on 8 cores | **Product:** the catch-up of an index build deleted the lowest cell of a leaf in place, and left a free block at the start of the content. `integrity_check` accepts that, but SQLite reports `database disk image is malformed` when it frees the next cell. Since a check of the same version passed, the first guess was a transient wrong page; a shadow checksum of every read refuted it, and SQLite's error log named the line | The content start moves. 0 of 74 runs failed, against 6 of 46. In a separate review, 180 of 3,000 random trees failed before and none after |
+| `TestConcurrentJobsAndShortWritesEqualSerialExecution` | 1 of about 15, then 51 of 520 with 12 processes on 8 cores | **Product:** the catch-up of an index build deleted the lowest cell of a leaf in place, and left a free block at the start of the content. `integrity_check` accepts that, but SQLite reports `database disk image is malformed` when it frees the next cell. Since a check of the same version passed, the first guess was a transient wrong page; a shadow checksum of every read refuted it, and SQLite's error log named the line | The content start moves. 0 of 74 runs failed, against 6 of 46. In a separate review, 180 of 3,000 random trees failed before and none after |
 | Timeouts and kills in `sqltest`, `node`, `snapshot` and `pgwire` | 19 | Test: `sqltest` grew to 19 GiB and `node` to 11, so machines of 32 GiB stalled for up to 135 s. A `sync.Pool` keeps a closed database reachable for two collections, so each one doubled the heap, and package `testing` keeps the cleanup functions of parallel tests. A limit of 1 GiB alone, the first attempt, left 8.7 GiB live and caused 10,880 collections | The cleanups release their stores, and `sqltest` has a soft limit of 4 GiB. It peaks at 7 GiB |
 | `TestRandomSessionsMatchPostgreSQL` | 2, in those stalls | Test: a timer for endless queries canceled a statement after 5 s | Only the fuzz test has the timer |
-| `TestScrubRemovesDamageFromTheActiveSegmentBeforeARestart` | 3 of about 12 with stalls | Test: it killed a node that had not yet stored the write that leaves the damaged segment | `WaitUntilDurable` |
+| `TestScrubRemovesDamageFromTheActiveSegmentBeforeARestart` | 3 of 11 with stalls | Test: it killed a node that had not yet stored the write that leaves the damaged segment | `WaitUntilDurable` |
 | `TestStatisticsOfPostgresTablesFollowTheirSize` | 2 of about 15 | Test: a query sees new statistics before the catalog is refreshed | It reads the schema version from the latest pages |
-| `TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap` | 1 of about 40 | Test, by inference: the power failure preceded the compaction of the log, so the replacement needed no snapshot | It waits for the compaction |
-| `TestCancellationEndsAReportAndReleasesItsMemory` | 1 of about 20 | Test, by inference from the size: the budget included the connection of a background search for expired rows | Four checks of a budget disable those searches |
+| `TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap` | 1 of 45 | Test, by inference: the power failure preceded the compaction of the log, so the replacement needed no snapshot | It waits for the compaction |
+| `TestCancellationEndsAReportAndReleasesItsMemory` | 1 of 47 | Test, by inference from the size: the budget included the connection of a background search for expired rows | Four checks of a budget disable those searches |
