@@ -53,8 +53,9 @@ type preexecutionPolicy struct {
 func (p *preexecutionPolicy) recordWrite(now time.Duration, isProbed bool, reads pagestore.DeviceReads) {
 	p.writeCount++
 	readCount, elapsed := reads.Count-p.initialReads.Count, now-p.windowStartTime
-	isCostly := readCount >= triggerReadCount &&
-		(p.writeCount <= readCount*maxWritesPerRead || elapsed <= (reads.Duration-p.initialReads.Duration)*readTimeDivisor)
+	// The first window of a leader is long, and has the reads of its whole time as a follower.
+	areReadsFrequent := p.writeCount <= readCount*maxWritesPerRead && elapsed <= minPreexecutionPeriod
+	isCostly := readCount >= triggerReadCount && (areReadsFrequent || elapsed <= (reads.Duration-p.initialReads.Duration)*readTimeDivisor)
 	switch isProbing := p.probes.isActive(now); {
 	case isProbing && !isProbed: // The reads of this write say nothing about probes.
 	case isCostly && !isProbing:

@@ -47,3 +47,11 @@ func TestCompleteRunsStartIfProbesLeaveDeviceReads(t *testing.T) {
 		t.Errorf("%d of %d writes had a complete run, expected at least 98%%", completeCount, simulatedWriteCount)
 	}
 }
+
+func TestReadsOfAFormerFollowerStartNoProbes(t *testing.T) {
+	var policy preexecutionPolicy
+	policy.recordWrite(time.Minute, false, pagestore.DeviceReads{Count: 1000, Duration: time.Second})
+	if policy.probes.isActive(time.Minute) {
+		t.Error("1,000 device reads in the minute before the first write started probes, expected none")
+	}
+}
