@@ -17,7 +17,11 @@ func (l *Log) ScrubSegment(previousNumber uint64) (number uint64, _ error) {
 	}
 	number = whole.segment.number
 	if file, err := l.fileSystem.Open(l.getSegmentPath(number), filesystem.ReadOnly); err == nil { // The read reports a failure.
-		filesystem.EvictFromCache(file)
+		if next, _, _ := l.locateSegmentAfter(number); next.segment != nil {
+			filesystem.EvictFromCache(file)
+		} else { // Each later append to an evicted page would first read it from the device.
+			filesystem.EvictPrefixFromCache(file, whole.end)
+		}
 		file.Close()
 	}
 	err := l.verifyHeader(number)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -159,9 +160,12 @@ func (f *osFile) Prefetch(offset, length int64) {
 }
 
 // EvictFromCache makes the next read of file's clean pages go to the device. It ignores a file that OS did not open.
-func EvictFromCache(file File) {
+func EvictFromCache(file File) { EvictPrefixFromCache(file, math.MaxInt64) }
+
+// EvictPrefixFromCache is EvictFromCache for the pages that lie wholly before the positive offset end.
+func EvictPrefixFromCache(file File, end int64) {
 	if f, isOS := file.(*osFile); isOS {
-		_ = unix.Fadvise(f.descriptor, 0, 0, unix.FADV_DONTNEED)
+		_ = unix.Fadvise(f.descriptor, 0, end, unix.FADV_DONTNEED)
 	}
 }
 
