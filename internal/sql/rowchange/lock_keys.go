@@ -69,7 +69,8 @@ func hashUnderCollation(value query.Value, collation string) uint64 {
 	}
 }
 
-// hashValues returns false if a value is NULL, which equals no other.
+// hashValues returns false if a value is NULL, which equals no other. The bits in rowlock.TableMask depend only on k. They
+// differ from those of the table's rows, so that the priority of a write to those does not delay their children.
 func (k *UniqueKey) hashValues(getValue func(position int) query.Value) (hash uint64, hasValue bool) {
 	for position, collation := range k.collations {
 		value, column := getValue(position), position
@@ -81,7 +82,7 @@ func (k *UniqueKey) hashValues(getValue func(position int) query.Value) (hash ui
 		}
 		hash += mixBits(mixBits(k.seed+uint64(column)+1) ^ hashUnderCollation(value, collation))
 	}
-	return hash, true
+	return ^k.seed&uint64(rowlock.TableMask) | hash&^uint64(rowlock.TableMask), true
 }
 
 // GetLockKey returns the key of the lock of values, which belong to the columns of a key that is not computed.
