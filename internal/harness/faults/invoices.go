@@ -119,7 +119,7 @@ func (o *invoiceOperation) commitAfterFailedStatement(ctx context.Context) error
 		slices.Reverse(statements)
 	}
 	call, err := o.recordCall(ctx, o.random.Int(), protocolLibSQLInteractive, func(ctx context.Context, target *session) error {
-		return convertLockTimeout(target.runLibSQLInteractive(ctx, func(runStatement statementRunner) error {
+		return convertLockTimeout(target.runInteractive(ctx, protocolLibSQLInteractive, func(runStatement statementRunner) error {
 			for _, statement := range statements {
 				_, err := runStatement(statement)
 				failure, isFound := errors.AsType[*client.Error](err)

@@ -75,6 +75,7 @@ func (t *trial) generateIsolationLoad(ctx context.Context, index int) error {
 	for position, workload := range listWorkloads {
 		workers[position] = t.newWorker(index*len(listWorkloads) + position + 1<<16)
 		workers[position].index, workers[position].connection = index, workload.connection
+		workers[position].usesSimpleQueries = index%clientsPerSimpleQueryClient == 0
 		defer workers[position].closeSessions()
 	}
 	ticker := time.NewTicker(t.options.computeCallInterval())

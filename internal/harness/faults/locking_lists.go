@@ -16,8 +16,9 @@ func (w *worker) sendAtReadCommitted(ctx context.Context, target *session, route
 	if route != protocolPostgresInteractive {
 		return w.sendAsOneRequest(ctx, target, route, transaction)
 	}
-	return target.runInteractive(ctx, route, func(runStatement statementRunner) error {
-		if target.kind.database == postgresDatabase && w.random.IntN(2) == 0 {
+	isReadOnly := w.random.IntN(2) == 0 && !slices.ContainsFunc(transaction.Steps, func(step history.LockingStep) bool { return step.HoldsLock })
+	return target.runInteractiveWithAccess(ctx, route, isReadOnly, func(runStatement statementRunner) error {
+		if !isReadOnly && target.kind.database == postgresDatabase && w.random.IntN(2) == 0 {
 			if err := w.lengthenLog(runStatement); err != nil {
 				return err
 			}

@@ -68,9 +68,10 @@ func (w *worker) sendListTransaction(ctx context.Context, route protocol, firstK
 		}
 	}
 	mustFail := w.random.IntN(20) == 0
+	isReadOnly := !mustFail && w.random.IntN(2) == 0 && !slices.ContainsFunc(transaction.Steps, func(step history.Step) bool { return step.Appended != "" })
 	transaction.Call, err = w.recordCall(ctx, w.index, route, func(ctx context.Context, target *session) error {
 		if slices.Contains(interactiveProtocols, route) {
-			return target.runInteractive(ctx, route, func(runStatement statementRunner) error {
+			return target.runInteractiveWithAccess(ctx, route, isReadOnly, func(runStatement statementRunner) error {
 				return runInteractiveSteps(runStatement, transaction.Steps, mustFail)
 			})
 		}

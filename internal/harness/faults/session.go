@@ -47,6 +47,8 @@ type session struct {
 	libSQLTransport      http.Transport
 	user, password       string
 	kind                 connectionKind
+	// usesSimpleQueries sends PostgreSQL's Query message with literal values, as psql and psycopg2 do.
+	usesSimpleQueries bool
 }
 
 // newSession uses the credentials and the TLS configuration of options.
@@ -89,6 +91,9 @@ func (s *session) connectPostgres(ctx context.Context) error {
 		}
 		if s.kind.isolation != "" && s.kind.database == "" {
 			config.RuntimeParams["quorate.read_committed"] = "on"
+		}
+		if s.usesSimpleQueries {
+			config.DefaultQueryExecMode = pgx.QueryExecModeSimpleProtocol
 		}
 		s.postgres, err = pgx.ConnectConfig(ctx, config)
 	}
@@ -168,13 +173,22 @@ type statementRunner func(client.Statement) (firstValue string, err error)
 
 // runInteractive calls body between BEGIN and COMMIT or ROLLBACK. route is one of interactiveProtocols.
 func (s *session) runInteractive(ctx context.Context, route protocol, body func(statementRunner) error) error {
+	return s.runInteractiveWithAccess(ctx, route, false, body)
+}
+
+// runInteractiveWithAccess is runInteractive, or with isReadOnly a transaction that a follower runs without the leader.
+func (s *session) runInteractiveWithAccess(ctx context.Context, route protocol, isReadOnly bool, body func(statementRunner) error) error {
 	if route == protocolLibSQLInteractive {
-		return s.runLibSQLInteractive(ctx, body)
+		return s.runLibSQLInteractive(ctx, isReadOnly, body)
 	}
 	if err := s.connectPostgres(ctx); err != nil {
 		return err
 	}
-	transaction, err := s.postgres.Begin(ctx)
+	var options pgx.TxOptions
+	if isReadOnly {
+		options.AccessMode = pgx.ReadOnly
+	}
+	transaction, err := s.postgres.BeginTx(ctx, options)
 	if err != nil {
 		return errors.Join(errNotCommitted, err, s.postgres.Close(ctx))
 	}

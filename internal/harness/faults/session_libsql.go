@@ -159,8 +159,8 @@ func (r libSQLBatchResult) getFirstValues(statementCount int) ([]string, error) 
 }
 
 // runLibSQLInteractive uses the Go client's transactions, which are Hrana streams and resolve a lost COMMIT.
-func (s *session) runLibSQLInteractive(ctx context.Context, body func(statementRunner) error) error {
-	err := s.http.RunTransaction(ctx, client.TransactionOptions{}, func(transaction *client.Transaction) error {
+func (s *session) runLibSQLInteractive(ctx context.Context, isReadOnly bool, body func(statementRunner) error) error {
+	err := s.http.RunTransaction(ctx, client.TransactionOptions{ReadOnly: isReadOnly}, func(transaction *client.Transaction) error {
 		return body(func(statement client.Statement) (string, error) {
 			result, err := transaction.Run(ctx, statement)
 			return formatFirstValue(result), err

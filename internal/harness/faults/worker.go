@@ -11,6 +11,9 @@ import (
 	"quorate/internal/harness/localcluster"
 )
 
+// clientsPerSimpleQueryClient is odd, so that such clients have both kinds of timeout of recordCall.
+const clientsPerSimpleQueryClient = 3
+
 // worker is one client. It makes one call at a time.
 type worker struct {
 	*trial
@@ -18,6 +21,8 @@ type worker struct {
 	random     *rand.Rand
 	sessions   map[*localcluster.Node]*session
 	connection connectionKind
+	// usesSimpleQueries never changes, because a retry under an idempotency key must send the same text.
+	usesSimpleQueries bool
 	// valueCount makes written values unique.
 	valueCount int
 
@@ -46,6 +51,7 @@ func (o Options) computeCallInterval() time.Duration {
 // generateLoad returns once t.isStopping is set and the worker's last transfer is acknowledged.
 func (t *trial) generateLoad(ctx context.Context, index int) error {
 	w := t.newWorker(index)
+	w.usesSimpleQueries = index%clientsPerSimpleQueryClient == 0
 	defer w.closeSessions()
 	operations := []func(context.Context) error{
 		w.accessRegister, w.accessRegister, w.accessRegister, w.accessLists, w.accessLists, w.accessLists, w.sendTransfer, w.auditLedger,
@@ -83,7 +89,7 @@ func (w *worker) getSession(selector int) (*localcluster.Node, *session, error) 
 	options.Database = w.connection.database
 	created, err := newSession(node, options)
 	if err == nil {
-		created.kind = w.connection
+		created.kind, created.usesSimpleQueries = w.connection, w.usesSimpleQueries
 		w.sessions[node] = created
 	}
 	return node, created, err
