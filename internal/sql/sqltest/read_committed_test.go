@@ -3,7 +3,6 @@ package sqltest
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -231,9 +230,6 @@ func TestLargeResultsAndWritesAtReadCommitted(t *testing.T) {
 // suspendForLeaderChange returns the options with which the transactions resume after the writer has restarted.
 func (n *testNode) suspendForLeaderChange(transactions ...testTransaction) (resumptions []service.TransactionOptions) {
 	require.NoError(n.t, n.Writer.WaitForPublication(context.Background()))
-	for slices.ContainsFunc(transactions, func(t testTransaction) bool { return t.GetLockContext() != nil }) && !n.hasJobRecord("lock-leadership-v1") {
-		time.Sleep(50 * time.Microsecond)
-	}
 	n.restartWriter()
 	for _, transaction := range transactions {
 		options := readCommittedOptions
@@ -464,4 +460,20 @@ func TestIncrementHoldsNoRowWhileItWaitsForItsTable(t *testing.T) {
 		requireEqual(t, getResult(), formatOutcome("", 1, nil))
 		adder.mustCommit()
 	}
+}
+
+func TestLeaderRecordsItsLocksBeforeItAnswersAHolder(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, shopSchema)
+	holder := node.beginReadCommitted()
+	requireEqual(t, node.hasJobRecord("lock-leadership-v1"), true)
+	holder.runSQL("SELECT 1 FROM customer WHERE id = 1 FOR UPDATE")
+	for range 5 {
+		node.restartWriter()
+		options := readCommittedOptions
+		options.ResumedLog = holder.ExportLog()
+		holder.Suspend()
+		holder = node.beginWithOptions(options)
+	}
+	holder.mustCommit()
 }

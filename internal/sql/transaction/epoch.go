@@ -42,8 +42,8 @@ type epoch struct {
 
 	// startSequence identifies the last version before the epoch. previousLeadershipID is from lockLeadershipKey, or 0.
 	startSequence, previousLeadershipID uint64
-	// hasInheritedRecord is set until the first batch has replaced that record. Only the executor accesses it.
-	hasInheritedRecord bool
+	// isLockLeadershipOutdated makes the next batch replace that record. See publishLockLeadership for the other.
+	isLockLeadershipOutdated, isLockLeadershipPublished atomic.Bool
 	// previousLostHolders has the lostHolders of the leader with previousLeadershipID.
 	previousLostHolders []uint64
 	lostHolders

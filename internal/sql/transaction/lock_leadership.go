@@ -8,7 +8,7 @@ import (
 	"quorate/internal/sql/writer"
 )
 
-// lockLeadershipKey names the job record that holds, as varints, the leadershipID of a leader that has granted locks at
+// lockLeadershipKey names the job record that holds, as varints, the leadershipID of a leader that has begun transactions at
 // read committed, and its lostHolders. Each leader replaces or removes it in its first batch. A leader that finds the ID of a transaction's
 // log there therefore knows that no other leader has committed anything since.
 const lockLeadershipKey = "lock-leadership-v1"
@@ -18,7 +18,8 @@ func (m *Manager) inheritLocks(e *epoch) {
 	e.startSequence = m.database.Store.Sequence()
 	if encoded, found := e.JobRecords.FindValue(lockLeadershipKey); found {
 		reader := codec.NewReader(encoded)
-		e.previousLeadershipID, e.hasInheritedRecord = reader.ReadUint(), true
+		e.previousLeadershipID = reader.ReadUint()
+		e.isLockLeadershipOutdated.Store(true)
 		for reader.Len() > 0 && reader.Err() == nil {
 			e.previousLostHolders = append(e.previousLostHolders, reader.ReadUint())
 		}
@@ -53,18 +54,26 @@ func (m *Manager) waitForPublication(ctx context.Context) error {
 	return writer.ErrStopped
 }
 
-// recordReadCommittedHolder does not wait for the record to commit. Until then a leader change fails the holders.
-func (e *epoch) recordReadCommittedHolder() {
-	if !e.hasReadCommittedHolders.Load() && !e.hasReadCommittedHolders.Swap(true) {
-		e.requestStore()
+// publishLockLeadership returns once the record of lockLeadershipKey names e. Until then a leader change would fail
+// every holder of a lock, so no transaction at read committed is answered before.
+func (m *Manager) publishLockLeadership(ctx context.Context, e *epoch) error {
+	if e.isLockLeadershipPublished.Load() {
+		return nil
 	}
+	e.hasReadCommittedHolders.Store(true)
+	e.isLockLeadershipOutdated.Store(true)
+	if err := m.waitForPublication(ctx); err != nil {
+		return err
+	}
+	e.isLockLeadershipPublished.Store(true)
+	return nil
 }
 
 // completeBatch implements writer.Epoch.BeforeSeal.
 func (e *epoch) completeBatch(head *writer.Head) error {
 	head.SealRowFeed()
-	if lossCount := e.lossCount.Load(); e.hasInheritedRecord || lossCount != e.sealedLossCount {
-		e.hasInheritedRecord, e.sealedLossCount = false, lossCount
+	if lossCount := e.lossCount.Load(); e.isLockLeadershipOutdated.Swap(false) || lossCount != e.sealedLossCount {
+		e.sealedLossCount = lossCount
 		if err := head.SetJobRecords(head.JobRecords().WithValue(lockLeadershipKey, e.encodeLockLeadership())); err != nil {
 			return err
 		}

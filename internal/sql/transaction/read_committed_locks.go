@@ -21,15 +21,10 @@ var errLocksLost = query.NewError(query.ClassConflict,
 
 // tryLocksLocked takes all of requests if that needs no wait.
 func (t *Transaction) tryLocksLocked(requests []rowlock.Request) (_ rowlock.Grant, isGranted bool, _ error) {
-	if err := t.startHolding(); err != nil {
+	if err := t.claims.startHolding(); err != nil {
 		return rowlock.Grant{}, false, t.endLocked(err)
 	}
 	return t.manager.database.RowLocks.TryAcquire(t.claims.owner, requests)
-}
-
-func (t *Transaction) startHolding() error {
-	t.readCommitted.epoch.recordReadCommittedHolder()
-	return t.claims.startHolding()
 }
 
 // tableLocker is the session.RowLocker of a schema change at read committed. It stops the statement at a table that is
@@ -45,7 +40,7 @@ func (l tableLocker) LockRows(request session.LockRequest) error {
 	if !request.IsTable {
 		return nil
 	}
-	if err := t.startHolding(); err != nil {
+	if err := t.claims.startHolding(); err != nil {
 		return err
 	}
 	requests := make([]rowlock.Request, len(request.Keys))

@@ -108,6 +108,11 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 		return nil, t.endLocked(err)
 	}
 	t.disconnectLocked()
+	if current := t.readCommitted.epoch; current != nil { // A resumption has taken its locks first.
+		if err := m.publishLockLeadership(ctx, current); err != nil {
+			return nil, t.endLocked(err)
+		}
+	}
 	return t, nil
 }
 
