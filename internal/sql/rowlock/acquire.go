@@ -103,6 +103,9 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 	if err := t.waitForPriorityLocked(ctx, owner, keys, mode); err != nil {
 		return Grant{}, err
 	}
+	if mode == ModeExclusive {
+		keys = t.putCountersFirstLocked(keys)
+	}
 	t.requestCount++
 	owner.requestNumber, owner.firstRequestedIndex = t.requestCount, int32(len(owner.keys))
 	var grant Grant
@@ -112,6 +115,22 @@ func (t *Table) Acquire(ctx context.Context, owner *Owner, keys []Key, mode Mode
 			return grant, err
 		}
 	}
+}
+
+// putCountersFirstLocked returns keys, with those that are held in ModeCommutative before the others. Their holders also
+// have other keys of the same rows in ModeShared, which overtakes a queue, so a wait for those might never end.
+func (t *Table) putCountersFirstLocked(keys []Key) []Key {
+	var counterKeys []Key
+	for index, key := range keys {
+		t.yieldLocked(index)
+		if held := t.locks[key]; held != nil && held.holder == nil && held.sharedMode == ModeCommutative {
+			counterKeys = append(counterKeys, key)
+		}
+	}
+	if len(counterKeys) == 0 {
+		return keys
+	}
+	return append(counterKeys, keys...) // The second request for a key finds it held.
 }
 
 // TryAcquire takes all of requests, or none if Acquire would have to wait. Its error is that of Acquire.
