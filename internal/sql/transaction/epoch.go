@@ -40,6 +40,8 @@ type epoch struct {
 	allocator    *rowid.Allocator
 	wake         chan struct{}
 
+	// followsRestore says that a restore has ended the previous epoch, and no leader change.
+	followsRestore bool
 	// startSequence identifies the last version before the epoch. previousLeadershipID is from lockLeadershipKey, or 0.
 	startSequence, previousLeadershipID uint64
 	// isLockLeadershipOutdated makes the next batch replace that record. See publishLockLeadership for the other.
@@ -70,12 +72,12 @@ func (m *Manager) startEpoch(started *writer.Epoch) {
 	}
 	e.lossTimes = map[uint64]time.Time{}
 	previous := m.epoch.Load()
-	isRestored := previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored)
-	if isRestored {
+	e.followsRestore = previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored)
+	if e.followsRestore {
 		e.leadershipID = previous.leadershipID
 	}
 	m.inheritLocks(e)
-	m.pauseForHolders(e, !isRestored)
+	m.pauseForHolders(e, !e.followsRestore)
 	inherited := decodeCeilings(started.JobRecords)
 	for table, value := range inherited {
 		e.ceilings[table] = &ceiling{committed: value, requested: value}

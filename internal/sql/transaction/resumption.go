@@ -176,6 +176,9 @@ func (t *Transaction) resumeLocked(imported importedLog) error {
 	if t.options.ReadOnly || t.readCommitted.isActive {
 		return nil
 	}
+	if err := t.checkRestoreOfImportedLogLocked(imported.origin); err != nil {
+		return err
+	}
 	if err := t.relockRowsLocked(); err != nil || len(t.deferredQueries) == 0 {
 		return err
 	}

@@ -59,6 +59,9 @@ func takesStagedRows(statement *query.Statement) bool {
 }
 
 func (t *Transaction) runSerializableLocked(statement *query.Statement, results query.ResultWriter) error {
+	if err := t.checkRestoreLocked(statement); err != nil {
+		return err
+	}
 	if takesStagedRows(statement) {
 		if err := t.attachLatestLocked(nil); err != nil {
 			return t.failLocked(err)

@@ -26,6 +26,8 @@ type Transaction struct {
 	manager *Manager
 	// id is the same in each resumption.
 	id rowid.WriteID
+	// firstEpoch is the latest one at Begin, or nil.
+	firstEpoch *epoch
 
 	mutex sync.Mutex
 	// options.IsResumable is cleared when the log is discarded.
@@ -75,8 +77,8 @@ func (m *Manager) Begin(ctx context.Context, options service.TransactionOptions)
 	t.log.Request = query.Request{Atomic: true, BlockingTimeout: options.BlockingTimeout, SchemaVersion: options.SchemaVersion}
 	t.log.ReportsLastInsertID = options.ReportsLastInsertID
 	t.startLog()
-	if options.IsResumable {
-		if t.claims.epoch = m.epoch.Load(); t.claims.epoch.hasEnded() {
+	if t.firstEpoch = m.epoch.Load(); options.IsResumable {
+		if t.claims.epoch = t.firstEpoch; t.claims.epoch.hasEnded() {
 			return nil, writer.ErrStopped
 		}
 	}
