@@ -19,8 +19,10 @@ const maxArgumentCount = 100
 
 // callSite is a call whose arguments are analyzed.
 type callSite struct {
-	schemaName, name string
-	arguments        []ir.Expr
+	// ambiguousOverloads holds the candidates whose parameters, without the defaulted ones, another of their schema has.
+	ambiguousOverloads []*builtin.Function
+	schemaName, name   string
+	arguments          []ir.Expr
 	// argumentNames holds the names of the last arguments.
 	argumentNames []string
 	// passesArray says that the last argument has the keyword VARIADIC.
@@ -87,9 +89,15 @@ func (site *callSite) listCandidates(s *scope) (candidates []functionCandidate) 
 			candidates = append(candidates, candidate)
 		} else if function.Variadic == nil && candidates[index].Overload.Variadic != nil {
 			candidates[index] = candidate
+		} else if other := candidates[index].Overload; (function.Variadic == nil) == (other.Variadic == nil) && shareSchema(s, function, other) {
+			site.ambiguousOverloads = append(site.ambiguousOverloads, other)
 		}
 	}
 	return candidates
+}
+
+func shareSchema(s *scope, left, right *builtin.Function) bool {
+	return left.OID != right.OID && left.IsRoutine() && right.IsRoutine() && s.Scope.FindRoutineByOID(left.OID).Schema == s.Scope.FindRoutineByOID(right.OID).Schema
 }
 
 // findCastTarget returns the type to which a call such as text(1) casts, or nil.
@@ -115,12 +123,13 @@ func (site *callSite) findCastTarget(s *scope) *types.Type {
 func (site *callSite) resolveFunction(s *scope) (match functionCandidate, castTarget *types.Type) {
 	argumentTypes, candidates := listTypes(site.arguments), site.listCandidates(s)
 	if index := slices.IndexFunc(candidates, func(c functionCandidate) bool { return slices.Equal(c.Parameters, argumentTypes) }); index >= 0 {
-		return candidates[index], nil
-	}
-	if target := site.findCastTarget(s); target != nil {
+		candidates = candidates[index : index+1]
+	} else if target := site.findCastTarget(s); target != nil {
 		return match, target
+	} else {
+		candidates = overload.SelectCandidates(candidates, argumentTypes)
 	}
-	if candidates = overload.SelectCandidates(candidates, argumentTypes); len(candidates) == 1 {
+	if len(candidates) == 1 && !slices.Contains(site.ambiguousOverloads, candidates[0].Overload) {
 		return candidates[0], nil
 	}
 	names := make([]string, len(argumentTypes))
@@ -128,7 +137,7 @@ func (site *callSite) resolveFunction(s *scope) (match functionCandidate, castTa
 		names[index] = argumentType.SQLName
 	}
 	signature := strings.TrimPrefix(site.schemaName+"."+site.name, ".") + "(" + strings.Join(names, ", ") + ")"
-	if len(candidates) > 1 {
+	if len(candidates) > 0 {
 		failWith(query.NewSQLError(sqlstate.AmbiguousFunction, "function %s is not unique", signature).
 			WithHint("Could not choose a best candidate function. You might need to add explicit type casts."))
 	}

@@ -52,6 +52,26 @@ func resolveWrittenView(s *scope, view *catalog.Relation) *writtenView {
 	return written
 }
 
+// ListWritableColumns returns the names of the columns of view that a write can assign. It returns nil if view is not
+// automatically updatable.
+func ListWritableColumns(c Context, view *catalog.Relation) []string {
+	names, _ := runAnalysis(c, func(s *scope) (names []string) {
+		written := resolveWrittenView(s, view)
+		for _, column := range written.columns {
+			if written.isTableColumn(column.expr) {
+				names = append(names, column.name)
+			}
+		}
+		return names
+	})
+	return names
+}
+
+func (v *writtenView) isTableColumn(expression ir.Expr) bool {
+	reference, isReference := expression.(*ir.ColumnRef)
+	return isReference && reference.Index < len(v.table.Relation.Columns)
+}
+
 // listChecks returns the conditions that a new row must meet, from the innermost view on.
 func (v *writtenView) listChecks() (checks []ir.Check) {
 	isCascaded := false
@@ -102,11 +122,10 @@ func addTarget(s *scope, table *ir.Source) *namespaceItem {
 
 // getTableColumn returns the column of the table for that of v with the given index.
 func (v *writtenView) getTableColumn(index int) *catalog.Column {
-	reference, isReference := v.columns[index].expr.(*ir.ColumnRef)
-	if !isReference || reference.Index >= len(v.table.Relation.Columns) {
+	if !v.isTableColumn(v.columns[index].expr) {
 		fail(sqlstate.FeatureNotSupported, `cannot write column "%s" of view "%s", which is not a column of its table`, v.columns[index].name, v.name)
 	}
-	return &v.table.Relation.Columns[reference.Index]
+	return &v.table.Relation.Columns[v.columns[index].expr.(*ir.ColumnRef).Index]
 }
 
 func findTargetColumn(s *scope, table *catalog.Relation, node *ast.ResTarget) *catalog.Column {

@@ -96,9 +96,7 @@ func addKey(c *change, table *catalog.Relation, clause clause) {
 	refuseIf(clause.WithoutOverlaps, "WITHOUT OVERLAPS")
 	checkTablespace(clause.Indexspace)
 	isPrimary := clause.Contype == ast.ConstrType_CONSTR_PRIMARY
-	if isPrimary && table.FindPrimaryKey() != nil {
-		fail(sqlstate.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, table.Name)
-	}
+	checkSinglePrimaryKey(table, isPrimary)
 	if clause.Indexname != "" {
 		adoptIndex(c, table, clause, isPrimary)
 		setDeferrability(c, table.OID, clause)
@@ -154,6 +152,12 @@ func addKeyIndex(c *change, name string, definition *catalog.Index, options []st
 		c.editRelation(index.OID, func(index *catalog.Relation) { index.Storage = 0 })
 	}
 	storeKey(c, index)
+}
+
+func checkSinglePrimaryKey(table *catalog.Relation, addsPrimaryKey bool) {
+	if addsPrimaryKey && table.FindPrimaryKey() != nil {
+		fail(sqlstate.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, table.Name)
+	}
 }
 
 // isRowidOfEveryRow reports whether a column of an existing table can be declared as the rowid in place. COPY arranges that.

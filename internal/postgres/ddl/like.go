@@ -88,6 +88,7 @@ func copyLikeDefinitions(c *change, oid catalog.OID, like *ast.TableLikeClause) 
 		definition.Parent = 0
 		if constraint := source.FindIndexConstraint(original.OID); constraint != nil {
 			refuseIf(!constraint.IsKey(), "copying an exclusion constraint")
+			checkSinglePrimaryKey(c.getRelation(oid), definition.IsPrimary)
 			addKeyIndex(c, "", definition, index.Options)
 			setDeferrability(c, oid, clause{Constraint: &ast.Constraint{Deferrable: constraint.IsDeferrable, Initdeferred: constraint.IsInitiallyDeferred}})
 		} else {

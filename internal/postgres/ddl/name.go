@@ -32,9 +32,17 @@ var kindsByObjectType = map[ast.ObjectType]catalog.RelationKind{
 }
 
 // formatTag returns a command tag such as ALTER TABLE.
+// objectTypeTags holds the types whose name in a command tag is not that of the parser.
+var objectTypeTags = map[ast.ObjectType]string{
+	ast.ObjectType_OBJECT_MATVIEW: "MATERIALIZED VIEW", ast.ObjectType_OBJECT_FDW: "FOREIGN DATA WRAPPER", ast.ObjectType_OBJECT_FOREIGN_SERVER: "SERVER",
+	ast.ObjectType_OBJECT_OPCLASS: "OPERATOR CLASS", ast.ObjectType_OBJECT_OPFAMILY: "OPERATOR FAMILY",
+	ast.ObjectType_OBJECT_TSPARSER: "TEXT SEARCH PARSER", ast.ObjectType_OBJECT_TSDICTIONARY: "TEXT SEARCH DICTIONARY",
+	ast.ObjectType_OBJECT_TSTEMPLATE: "TEXT SEARCH TEMPLATE", ast.ObjectType_OBJECT_TSCONFIGURATION: "TEXT SEARCH CONFIGURATION",
+}
+
 func formatTag(verb string, objectType ast.ObjectType) string {
-	if objectType == ast.ObjectType_OBJECT_MATVIEW {
-		return verb + " MATERIALIZED VIEW"
+	if name, found := objectTypeTags[objectType]; found {
+		return verb + " " + name
 	}
 	return verb + " " + strings.ReplaceAll(strings.TrimPrefix(objectType.String(), "OBJECT_"), "_", " ")
 }

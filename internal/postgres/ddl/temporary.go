@@ -130,6 +130,7 @@ func discardTemporaryObjects(c *change) string {
 		dropped, truncated = []part{{oid: c.Scope.TemporarySchema}}, nil
 	}
 	dropParts(c, dropped, ast.DropBehavior_DROP_CASCADE)
+	truncated = slices.DeleteFunc(truncated, func(oid catalog.OID) bool { return c.getRelation(oid) == nil }) // An heir goes with its parent.
 	truncateRelations(c, truncated, &ast.TruncateStmt{})
 	if c.result.Notices = nil; c.Scope.TemporarySchema == 0 {
 		c.reportTemporarySchema()

@@ -49,6 +49,18 @@ func addDomainConstraints(b *builder) {
 	}
 }
 
+// addDomainChecks adds rows of information_schema.check_constraints.
+func addDomainChecks(b *builder) {
+	for _, domain := range b.listDomains() {
+		for _, constraint := range domain.Domain.Constraints {
+			b.addRow("check_clause", "VALUE IS NOT NULL")
+			if b.setName("constraint", domain, constraint.Name); constraint.Check != nil {
+				b.setColumns("check_clause", b.formatText(domain.NewValueTable(), constraint.Check))
+			}
+		}
+	}
+}
+
 // formatDomainConstraint returns nil unless oid is that of a domain's constraint.
 func (p *printer) formatDomainConstraint(oid catalog.OID) any {
 	domain, _ := p.scope.FindOwner(oid).(*catalog.UserType)

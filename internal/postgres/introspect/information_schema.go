@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/internal/postgres/analyze"
 	"quorate/internal/postgres/catalog"
 	"quorate/internal/postgres/types"
 )
@@ -20,7 +21,8 @@ func init() {
 	define("tables", onCatalog, func(b *builder) {
 		for _, relation := range b.listRelations() {
 			if isTable := relation.GetVisibleKind() == catalog.KindTable; isTable || relation.Kind == catalog.KindView {
-				b.addRow("table_type", selectValue(b.scope.IsTemporary(relation), "LOCAL TEMPORARY", selectValue(isTable, "BASE TABLE", "VIEW")), "is_insertable_into", isTable, "is_typed", false)
+				b.addRow("table_type", selectValue(b.scope.IsTemporary(relation), "LOCAL TEMPORARY", selectValue(isTable, "BASE TABLE", "VIEW")),
+					"is_insertable_into", isTable || b.listWritableColumns(relation) != nil, "is_typed", false)
 				b.setName("table", relation, relation.Name)
 			}
 		}
@@ -28,7 +30,8 @@ func init() {
 	define("views", onSearchPath, func(b *builder) {
 		for _, view := range b.listRelations() {
 			if view.Kind == catalog.KindView {
-				b.addRow("view_definition", b.formatView(view), "check_option", cmp.Or(view.CheckOption, "NONE"), "is_updatable", false, "is_insertable_into", false,
+				isUpdatable := b.listWritableColumns(view) != nil
+				b.addRow("view_definition", b.formatView(view), "check_option", cmp.Or(view.CheckOption, "NONE"), "is_updatable", isUpdatable, "is_insertable_into", isUpdatable,
 					"is_trigger_updatable", false, "is_trigger_deletable", false, "is_trigger_insertable_into", false)
 				b.setName("table", view, view.Name)
 			}
@@ -47,10 +50,11 @@ func init() {
 	})
 	define("columns", onSearchPath, func(b *builder) {
 		for _, relation := range b.listRelations() {
+			writableColumns := b.listWritableColumns(relation)
 			for _, column := range relation.ListColumns() {
 				isVisible := b.scope.Actor.Owns(relation) || b.scope.Actor.HasColumnPrivilege(relation, columnPrivileges, column.Number)
 				if isVisible && relation.Kind != catalog.KindSequence && relation.Kind != catalog.KindComposite && relation.Materialization == nil {
-					addColumn(b, relation, column)
+					addColumn(b, relation, column, relation.Kind == catalog.KindTable || slices.Contains(writableColumns, column.Name))
 				}
 			}
 		}
@@ -84,7 +88,16 @@ func init() {
 				b.addConstraintRow(c, "check_clause", c.Table.GetColumn(c.Columns[0]).Name+" IS NOT NULL")
 			}
 		}
+		addDomainChecks(b)
 	})
+}
+
+// listWritableColumns returns nil unless relation is an automatically updatable view of a user.
+func (b *builder) listWritableColumns(relation *catalog.Relation) []string {
+	if relation.Kind != catalog.KindView || relation.IsSystem() {
+		return nil
+	}
+	return analyze.ListWritableColumns(analyze.Context{Scope: b.scope, Types: b.values}, relation)
 }
 
 // setName sets the columns prefix_catalog, prefix_schema and prefix_name. The schema is that of owner.
@@ -96,13 +109,13 @@ func formatInteger(number int64) string { return strconv.FormatInt(number, 10) }
 
 const columnPrivileges = catalog.PrivilegeSelect | catalog.PrivilegeInsert | catalog.PrivilegeUpdate | catalog.PrivilegeReferences
 
-func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column) {
+func addColumn(b *builder, relation *catalog.Relation, column *catalog.Column, isUpdatable bool) {
 	dataType := b.scope.GetType(column.Type)
 	isNotNull := column.IsNotNull || dataType.Base != nil && b.scope.FindTypeByOID(column.Type).Domain.IsNotNull()
 	b.addRow("column_name", column.Name, "ordinal_position", column.Number, "column_default", b.formatText(nil, column.Default), "is_nullable", !isNotNull,
 		"dtd_identifier", strconv.Itoa(column.Number), "is_self_referencing", false, "is_identity", column.Identity != "",
 		"identity_cycle", false, "is_generated", selectValue(column.Generated != nil, "ALWAYS", "NEVER"),
-		"generation_expression", b.formatText(relation, column.Generated), "is_updatable", relation.Kind == catalog.KindTable)
+		"generation_expression", b.formatText(relation, column.Generated), "is_updatable", isUpdatable)
 	b.setName("table", relation, relation.Name)
 	b.setTypeColumns(dataType, column.Modifier)
 	b.setCollation(column)

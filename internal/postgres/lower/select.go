@@ -214,9 +214,9 @@ func (b *selectBuilder) applyDistinctOn() (orderBy []ir.SortKey) {
 			orderBy = append(orderBy, ir.SortKey{Expr: key})
 		}
 	}
-	// Set-returning functions run first only if a key has one.
+	// Set-returning functions run first, unless the query has ORDER BY and no key has one.
 	sortKeys := slices.Concat(orderBy, rowOrder)
-	if slices.ContainsFunc(sortKeys, func(key ir.SortKey) bool { return ir.Contains(key.Expr, ir.IsSetFunction) }) {
+	if b.query.OrderBy == nil && b.query.Select.HasSetFunctions || slices.ContainsFunc(sortKeys, func(key ir.SortKey) bool { return ir.Contains(key.Expr, ir.IsSetFunction) }) {
 		b.applySetFunctions(b.pending)
 	}
 	isInput := func(expression ir.Expr) bool { return b.isInput(expression) || isSortKey(sortKeys, expression) }

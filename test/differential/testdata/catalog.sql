@@ -58,3 +58,13 @@ CREATE TABLE listed_classes AS SELECT relname::text FROM pg_class WHERE relname 
 CREATE TYPE crowded AS ENUM ('first', 'last');
 DO $$ BEGIN FOR number IN 1..30 LOOP EXECUTE format('ALTER TYPE crowded ADD VALUE %L BEFORE ''last''', 'label' || number); END LOOP; END $$;
 SELECT count(DISTINCT enumsortorder), array_agg(enumlabel ORDER BY enumsortorder, enumlabel DESC) FROM pg_enum WHERE enumtypid = 'crowded'::regtype;
+CREATE VIEW writable_view AS SELECT id, total + 1 AS computed FROM clustered;
+CREATE VIEW writable_outer AS SELECT computed, id FROM writable_view;
+CREATE VIEW writable_not AS SELECT DISTINCT id FROM clustered;
+SELECT table_name, is_insertable_into FROM information_schema.tables WHERE table_name IN ('writable_view', 'writable_outer', 'writable_not');
+SELECT table_name, is_updatable, is_insertable_into FROM information_schema.views WHERE table_name LIKE 'writable%';
+SELECT table_name, column_name, is_updatable FROM information_schema.columns WHERE table_name IN ('writable_view', 'writable_not');
+CREATE DOMAIN checked_domain AS integer NOT NULL CHECK (VALUE > 0);
+SELECT constraint_name, check_clause FROM information_schema.check_constraints WHERE constraint_name LIKE 'checked_domain%';
+CREATE TABLE two_keys (own_id integer PRIMARY KEY, LIKE clustered INCLUDING INDEXES);
+DROP TEXT SEARCH CONFIGURATION IF EXISTS missing;

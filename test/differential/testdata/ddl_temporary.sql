@@ -97,3 +97,8 @@ SELECT pg_notify('first', repeat('x', 8000));
 CREATE TEMP TABLE emptied_parent (id integer PRIMARY KEY) ON COMMIT DELETE ROWS;
 CREATE TEMP TABLE kept_child (parent_id integer REFERENCES emptied_parent);
 CREATE TEMP TABLE emptied_child (parent_id integer REFERENCES emptied_parent) ON COMMIT DELETE ROWS;
+BEGIN;
+CREATE TEMP TABLE dropped_parent (id integer) ON COMMIT DROP;
+CREATE TEMP TABLE emptied_heir () INHERITS (dropped_parent) ON COMMIT DELETE ROWS;
+COMMIT;
+TABLE emptied_heir;

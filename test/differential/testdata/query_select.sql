@@ -142,3 +142,6 @@ SELECT DISTINCT ON (level) id, (SELECT max(id) FROM readings o WHERE o.taken = r
 SELECT array_agg(id) FROM (SELECT DISTINCT ON (level) id FROM readings WHERE id > 3 ORDER BY level DESC, id LIMIT 3) s;
 SELECT DISTINCT ON (level) id, row_number() OVER (ORDER BY id DESC) FROM readings ORDER BY level DESC, id LIMIT 3;
 SELECT r.id, s.id FROM readings r, LATERAL (SELECT DISTINCT ON (sensor) id FROM readings o WHERE o.taken = r.taken ORDER BY sensor DESC, id LIMIT 1) s;
+-- Only ORDER BY postpones a set-returning function until after DISTINCT ON.
+SELECT DISTINCT ON (n) n, generate_series(1, 3) > 0 FROM (VALUES (1), (1), (2)) AS v (n);
+SELECT DISTINCT ON (n) n, generate_series(1, 3) > 0 FROM (VALUES (1), (1), (2)) AS v (n) ORDER BY n;

@@ -178,3 +178,10 @@ CREATE FUNCTION draw_first() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('d
 CREATE FUNCTION read_first() RETURNS text LANGUAGE plpgsql AS $$ DECLARE a text; b int; c int; n int; BEGIN SELECT nextval('drawn') INTO a FROM generate_series(1, 5); SELECT 6 / (3 - i) INTO b FROM generate_series(1, 5) i; SELECT 2 INTO c UNION SELECT 1 ORDER BY 1; PERFORM draw_first(); SELECT i INTO n FROM generate_series(1, 5) i LIMIT 3; GET DIAGNOSTICS n = ROW_COUNT; RETURN concat_ws(' ', a, b, c, n, currval('drawn')); END $$;
 SELECT read_first();
 DO $$ DECLARE n int; BEGIN SELECT i INTO STRICT n FROM generate_series(1, 5) i; END $$;
+-- A default makes two overloads of one schema ambiguous.
+CREATE FUNCTION overloaded(a integer) RETURNS integer LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION overloaded(a integer, b integer DEFAULT 0) RETURNS integer LANGUAGE sql AS 'SELECT 2';
+CREATE FUNCTION overloaded(a text) RETURNS integer LANGUAGE sql AS 'SELECT 3';
+SELECT overloaded(1);
+SELECT overloaded(1::smallint);
+SELECT overloaded(1, 2), overloaded('a'::text), overloaded(1, b => 2);

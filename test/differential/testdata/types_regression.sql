@@ -4,3 +4,7 @@ SELECT regr_count(y, x), regr_count(y, x) FILTER (WHERE id = 1), regr_count(y, x
 SELECT regr_count(y, x) FROM pair WHERE id = 0;
 SELECT id, regr_count(y, x) FROM pair GROUP BY ROLLUP (id) ORDER BY id;
 SELECT regr_count(y, x) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), regr_count(y, x) OVER (ORDER BY id::numeric RANGE BETWEEN 0.5 FOLLOWING AND 2.5 FOLLOWING) FROM pair ORDER BY id;
+SET timezone = 'America/Denver';
+SELECT jsonb_path_query('"2023-08-15"', '$.timestamp()'), jsonb_path_query_tz('"2023-08-15T01:02:03+05"', '$.timestamp()');
+SELECT jsonb_path_query_tz('"2023-08-15"', '$.timestamp_tz()'), jsonb_path_query_tz('"2023-08-15T01:02:03+05"', '$.date()');
+RESET timezone;

@@ -190,7 +190,9 @@ func (e *evaluator) parseTime(n *jsonpath.Node, target item) (item, error) {
 		if parsed, err = e.convertTime(parsed, resultType); err != nil {
 			return item{}, err
 		}
-		offset = e.Context.TimeZone.GetOffset(parsed.time)
+		if offset = 0; resultType == types.Timestamptz {
+			offset = e.Context.TimeZone.GetOffset(parsed.time)
+		}
 	}
 	if format := (datetime.TimestampFormat{HasZone: parsed.timeType == types.Timestamptz, Zone: datetime.NewFixedZone(offset), IsJSON: true}); parsed.timeType == types.Date {
 		parsed.Document = newString(datetime.AppendDate(nil, parsed.time)).Document
