@@ -329,6 +329,8 @@ func populateValue(c *Call, v jsonValue, target *types.Type, modifier types.Modi
 		if text, err = appendArrayLiteral(c, nil, v, target.Element.GetBase()); err != nil {
 			return Value{}, err
 		}
+	case target.Element != nil && kind != jsonb.KindString:
+		return Value{}, errExpectedJSONArray
 	case kind == jsonb.KindString && target != types.JSON && target != types.JSONB:
 		text = v.getString()
 	default:

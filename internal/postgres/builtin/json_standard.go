@@ -10,6 +10,7 @@ import (
 	"quorate/internal/postgres/jsonpath/execution"
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
+	"quorate/internal/sql/sqlstate"
 )
 
 // The helpers for the syntax of SQL/JSON.
@@ -160,6 +161,8 @@ func selectJSONItem(c *Call, path *execution.Query, flags JSONQueryFlags) (jsonb
 	}
 }
 
+var errExpectedJSONArray = query.NewSQLError(sqlstate.InvalidTextRepresentation, "expected JSON array")
+
 func convertJSONItem(c *Call, item jsonb.Document, flags JSONQueryFlags, target *types.Type, modifier types.Modifier) (Value, error) {
 	text, isScalar := item.AppendText(nil), flags&JSONScalar != 0 && target != types.JSON && target != types.JSONB
 	switch kind := item.Kind(); {
@@ -169,6 +172,10 @@ func convertJSONItem(c *Call, item jsonb.Document, flags JSONQueryFlags, target 
 		text = item.GetContent()
 	case isScalar && (kind == jsonb.KindTrue || kind == jsonb.KindFalse):
 		text = text[:1]
+	case !isScalar && kind == jsonb.KindString && target.Element != nil: // The quotes are kept.
+		return Value{}, errExpectedJSONArray
+	case !isScalar && kind == jsonb.KindString && target.Kind == types.KindComposite:
+		return Value{}, query.NewSQLError(sqlstate.InvalidParameterValue, "cannot call populate_composite on a scalar")
 	case !isScalar && (target.Element != nil || target.Kind == types.KindComposite):
 		value, err := readJSON(query.NewTextBytes(item), types.JSONB)
 		if err != nil {

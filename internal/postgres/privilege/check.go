@@ -85,6 +85,10 @@ func (c *checker) newWalker(actor *catalog.Actor, isInView bool) ir.Walker {
 				c.addColumn(expression)
 			case *ir.Call:
 				c.checkCall(expression, c.scope.Actor, isInView)
+			case *ir.Aggregate:
+				if expression.Function.IsRoutine() {
+					c.checkCall(&ir.Call{Function: expression.Function}, c.scope.Actor, isInView)
+				}
 			}
 			return true
 		},

@@ -40,3 +40,5 @@ SELECT id, t.a FROM documents LEFT JOIN JSON_TABLE(body, '$.a[*]' COLUMNS (a num
 SELECT * FROM JSON_TABLE('1', 'strict $.a' COLUMNS (a int) ERROR ON ERROR);
 SELECT * FROM JSON_TABLE('{"a": "x"}', '$' COLUMNS (a int) ERROR ON ERROR);
 SELECT * FROM JSON_TABLE('1', '$' COLUMNS (a int, a text));
+SELECT JSON_QUERY('{}', '$' RETURNING integer[]), JSON_QUERY('"{1}"', '$' RETURNING integer[]), JSON_QUERY('"{1}"', '$' RETURNING integer[] OMIT QUOTES);
+SELECT * FROM jsonb_to_record('{"numbers": {}}') AS r (numbers integer[]);
