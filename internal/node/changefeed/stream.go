@@ -36,6 +36,8 @@ type stream struct {
 	service     *Service
 	slot        change.Slot
 	hasSnapshot bool
+	// timelineID is that of the cluster at the start of the stream.
+	timelineID uint64
 	// readIndex is covered by the events so far. deliveredIndex is that of the last batch with an event, or the start.
 	readIndex, deliveredIndex atomic.Uint64
 	storedIndex               atomic.Uint64
@@ -70,13 +72,14 @@ func (s *Service) OpenChanges(ctx context.Context, request service.ChangeRequest
 		return nil, NewPositionError("position %s precedes the confirmed position of slot %s, %s", start, slot.Name, s.GetPosition(&slot, slot.ConfirmedIndex))
 	}
 	// The consumer's later indexes belong to the current timeline. Its next connection must find that out.
-	if timeline := s.getView().GetTimeline().ID; slot.Plugin != "" && slot.Timeline != timeline {
+	timeline := s.getView().GetTimeline().ID
+	if slot.Plugin != "" && slot.Timeline != timeline {
 		update := change.Slot{Name: slot.Name, ID: slot.ID, ConfirmedIndex: start.Index, Timeline: timeline}
 		if _, err := s.calls.changeSlot(ctx, slotChange{Slot: update, SetsTimeline: true}); err != nil {
 			return nil, err
 		}
 	}
-	opened := &stream{service: s, slot: slot, hasSnapshot: request.HasSnapshot}
+	opened := &stream{service: s, slot: slot, hasSnapshot: request.HasSnapshot, timelineID: timeline}
 	opened.deliveredIndex.Store(start.Index)
 	opened.readIndex.Store(max(start.Index, slot.ScannedIndex))
 	return opened, nil
@@ -137,6 +140,8 @@ func (t *stream) followLog(ctx context.Context, handle change.Handler) error {
 		segment, isFound, changed := s.log.FindSegment(readIndex, s.isUsable)
 		var err error
 		switch {
+		case t.slot.Plugin != "" && s.getView().GetTimeline().ID != t.timelineID: // An LSN names no timeline, so OpenChanges must record it first.
+			err = query.NewError(query.ClassUnavailable, "the cluster has had a cold start; connect again")
 		case isFound:
 			err, progressTime = t.readSegment(segment, handle), time.Now()
 		case readIndex >= pendingIndex:
