@@ -32,10 +32,11 @@ func TestReservedShareDrainsAGrowingLogOnASaturatedWriter(t *testing.T) {
 	}
 }
 
-// runModelRound deletes keyCount rows from startTime on, and returns the start of the next round.
-func runModelRound(startTime time.Time, keyCount int, rowsPerSecond float64, share *reservedShare) time.Time {
+// runModelRound deletes up to maxRoundKeyCount rows of backlog from startTime on, and returns the start of the next round.
+func runModelRound(startTime time.Time, backlog int, rowsPerSecond float64, share *reservedShare) time.Time {
 	const batchRowCount = 50
-	pace := expiryPace{startTime: startTime, adjustmentTime: startTime, totalCount: keyCount, rowsPerSecond: rowsPerSecond}
+	keyCount := min(backlog, maxRoundKeyCount)
+	pace := expiryPace{backlogCount: int64(backlog), startTime: startTime, adjustmentTime: startTime, totalCount: keyCount, rowsPerSecond: rowsPerSecond}
 	if keyCount < maxRoundKeyCount {
 		pace.duration = expiryInterval * spreadNumerator / spreadDenominator
 	}
@@ -51,22 +52,21 @@ func TestExpiryKeepsUpOnASaturatedWriter(t *testing.T) {
 	for _, test := range []struct {
 		initialBacklog, rowsPerSecond int
 		maxShare                      reservedShare
-	}{{0, 1_000, 0}, {0, 5_000, 0.35}, {0, 30_000, maxReservedShare}, {1_000_000, 1_000, backlogShare}, {1_000_000, 20_000, maxReservedShare}} {
+	}{{0, 1_000, 0}, {0, 5_000, backlogShare}, {0, 30_000, maxReservedShare}, {1_000_000, 1_000, backlogShare}, {2_000_000, 20_000, maxReservedShare}} {
 		var share reservedShare
 		var rate expiryRate
 		startTime, backlog, deletedCount := time.Unix(0, 0), 0, 0
-		for now := startTime; now.Sub(startTime) < 5*time.Minute; {
+		for now := startTime; now.Sub(startTime) < 10*time.Minute; {
 			totalCount := test.initialBacklog + int(float64(test.rowsPerSecond)*now.Sub(startTime).Seconds())
 			rate.recordCount(now, int64(totalCount))
 			backlog = totalCount - deletedCount
-			keyCount := min(backlog, maxRoundKeyCount)
-			now, deletedCount = runModelRound(now, keyCount, rate.rowsPerSecond, &share), deletedCount+keyCount
+			now, deletedCount = runModelRound(now, backlog, rate.rowsPerSecond, &share), deletedCount+min(backlog, maxRoundKeyCount)
 			if share > test.maxShare {
 				t.Fatalf("%+v: the share is %.2f", test, share)
 			}
 		}
-		if backlog > 3*test.rowsPerSecond {
-			t.Errorf("%+v: the backlog is %d rows after 5 minutes", test, backlog)
+		if backlog > int(toleratedBacklogTime.Seconds())*test.rowsPerSecond+maxRoundKeyCount {
+			t.Errorf("%+v: the backlog is %d rows after 10 minutes", test, backlog)
 		}
 	}
 }

@@ -23,8 +23,9 @@ const (
 	maxRoundKeyCount, minTableKeyCount = 1 << 16, 1 << 10
 	// Without a backlog, a round spreads its batches over this part of the interval.
 	spreadNumerator, spreadDenominator = 9, 10
-	// A round that is late reserves at least backlogShare of the writer if it has maxRoundKeyCount rows, and less in proportion.
-	backlogShare = 0.2
+	// A backlog is tolerated up to the rows that expire in toleratedBacklogTime, or maxRoundKeyCount, so that the expiry does not
+	// worsen a short overload. A late round reserves backlogShare of the writer at that backlog, and less in proportion.
+	toleratedBacklogTime, backlogShare = time.Minute, 0.2
 	// shareInterval is the time between two adjustments of the reserved share. A round that lags by as much is late.
 	shareInterval = 250 * time.Millisecond
 	// minBatchInterval keeps the batches of a slow expiry few.
@@ -117,6 +118,7 @@ func (k *retentionKeeper) runRound(interval time.Duration) (hasBacklog bool, _ e
 	for _, table := range k.tables {
 		pace.totalCount += len(table.keys)
 		pace.rowsPerSecond += table.rate.rowsPerSecond
+		pace.backlogCount += table.status.BacklogRows - int64(table.status.FailingRows)
 		if table.hasMoreKeys {
 			pace.duration = 0
 		}
@@ -204,7 +206,8 @@ type expiryPace struct {
 	startTime             time.Time
 	duration              time.Duration
 	totalCount, doneCount int
-	// rowsPerSecond is the rate at which further rows expire.
+	// backlogCount includes the expired rows beyond totalCount. rowsPerSecond is the rate at which further rows expire.
+	backlogCount  int64
 	rowsPerSecond float64
 	// adjustedCount is doneCount at adjustmentTime, when adjustShare last took effect.
 	adjustedCount  int
@@ -225,17 +228,21 @@ func (p *expiryPace) getDueTime() time.Time {
 	return p.startTime.Add(time.Duration(float64(p.duration) * float64(p.doneCount) / float64(p.totalCount)))
 }
 
-// adjustShare makes a late round delete rows faster than they expire, since they would otherwise fill the disks.
+// adjustShare deletes rows faster than they expire once their backlog is not tolerated, since they would fill the disks.
 func (p *expiryPace) adjustShare(now time.Time, share *reservedShare) {
 	elapsed := now.Sub(p.adjustmentTime)
 	if elapsed < shareInterval {
 		return
 	}
-	if now.Sub(p.getDueTime()) < shareInterval {
-		share.decrease()
-	} else {
+	isLate := now.Sub(p.getDueTime()) >= shareInterval
+	backlogRatio := float64(p.backlogCount) / max(p.rowsPerSecond*toleratedBacklogTime.Seconds(), maxRoundKeyCount)
+	if isLate && backlogRatio >= 1 {
 		share.adjust(float64(p.doneCount-p.adjustedCount), p.rowsPerSecond*elapsed.Seconds())
-		*share = max(*share, minWriterShare, backlogShare*reservedShare(min(p.totalCount, maxRoundKeyCount))/maxRoundKeyCount)
+	} else {
+		share.decrease()
+	}
+	if isLate {
+		*share = max(*share, minWriterShare, reservedShare(backlogShare*min(backlogRatio, 1)))
 	}
 	p.adjustedCount, p.adjustmentTime = p.doneCount, now
 }
