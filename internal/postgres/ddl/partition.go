@@ -136,9 +136,12 @@ func attachPartition(c *change, parent *catalog.Relation, command *ast.Partition
 		fail(sqlstate.DuplicateTable, "circular inheritance not allowed")
 	}
 	checkAttachedColumns(table, parent)
+	keepsNumbers := slices.EqualFunc(table.ListColumns(), parent.ListColumns(), func(own, inherited *catalog.Column) bool { return own.Number == inherited.Number })
 	for _, dependent := range c.Scope.ListDependents(table.OID) {
 		relation, _ := dependent.(*catalog.Relation)
-		refuseIf(relation == nil || relation.Index == nil, "attaching a table with a trigger or a sequence, or one that a view or a foreign key uses,")
+		isView := relation != nil && relation.GetDefiningQuery() != nil // pg_dump creates it before it attaches the table.
+		refuseIf(isView && !keepsNumbers, "attaching a table that a view uses, if it or the parent has a dropped column,")
+		refuseIf(!isView && (relation == nil || relation.Index == nil), "attaching a table with a trigger or a sequence, or one that a foreign key or a function uses,")
 	}
 	renumberColumns(c, table, parent)
 	c.editRelation(table.OID, func(table *catalog.Relation) {

@@ -157,3 +157,17 @@ CREATE TABLE transfers (payer integer, payee integer) PARTITION BY LIST (payer);
 CREATE TABLE swapped_transfers (payee integer, payer integer);
 -- refused
 ALTER TABLE transfers ATTACH PARTITION swapped_transfers DEFAULT;
+-- A view follows a table into its parent and out again.
+CREATE TABLE viewed_transfers (payer integer, payee integer);
+INSERT INTO viewed_transfers VALUES (1, 10);
+CREATE VIEW payees AS SELECT payee FROM viewed_transfers;
+CREATE MATERIALIZED VIEW payee_totals AS SELECT sum(payee) FROM viewed_transfers;
+TABLE payees;
+ALTER TABLE transfers ATTACH PARTITION viewed_transfers FOR VALUES IN (1);
+INSERT INTO transfers VALUES (1, 20);
+UPDATE payees SET payee = payee + 1;
+REFRESH MATERIALIZED VIEW payee_totals;
+SELECT * FROM payees, payee_totals;
+ALTER TABLE transfers DROP payee;
+ALTER TABLE transfers DETACH PARTITION viewed_transfers;
+TABLE payees;
