@@ -122,6 +122,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | current |
 | [report-executor](decisions/report-executor.md) | Reports run in a vectorized executor on the leaf pages | current |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
+| [reserved-share](decisions/reserved-share.md) | A job that falls behind reserves a share of the writer | in progress |
 | [restore](decisions/restore.md) | A restore streams through the log | current |
 | [retention](decisions/retention.md) | Expiring rows | current |
 | [retired-keys](decisions/retired-keys.md) | Never generating a deleted key again | current |
@@ -174,6 +175,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 
 | Entry | Subject | Status |
 |---|---|---|
+| [abandoned-replica](bugs/abandoned-replica.md) | a replica answered a read from a history that the voters had abandoned | closed |
 | [archive-recover-gap](bugs/archive-recover-gap.md) | `quorate recover` during an outage of the archive leaves a gap | closed |
 | [archive-times](bugs/archive-times.md) | three times in a history's head were wrong | closed |
 | [archive11-1](bugs/archive11-1.md) | `restore --previous-archive-url` uses the outdated archive | closed |
@@ -197,6 +199,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [bulk-4](bugs/bulk-4.md) | the third attempt of a long write locks its tables | open |
 | [bulk-5](bugs/bulk-5.md) | an index build on a heavily updated column may not finish under churn | open |
 | [bulk-6](bugs/bulk-6.md) | the expiry falls behind on a saturated leader | open |
+| [bulk-7](bugs/bulk-7.md) | a long write waited for transactions on unrelated tables | closed |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
@@ -290,6 +293,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [drivers-3](bugs/drivers-3.md) | A `CURRENT_DATE` default ignored the session's time zone | closed |
 | [faults-1](bugs/faults-1.md) | a voter that could not replicate succeeded a failed leader | closed |
 | [feed-1](bugs/feed-1.md) | the change feed lost a position during consecutive replacements | closed |
+| [feed-timelines](bugs/feed-timelines.md) | a consumer continued from a change that the cluster had lost | closed |
 | [final13-1](bugs/final13-1.md) | an upsert in a trigger of 0.4.0 matched no new index on a `TIME(n)` cast | closed |
 | [final13-3](bugs/final13-3.md) | workers that hold rows for over 5 s starve an update of their whole queue | open |
 | [final13-4](bugs/final13-4.md) | `restore --time` can refuse the listed end of a former history | closed |
