@@ -39,13 +39,20 @@ The setup of a suite mattered more than its tests: one refused statement in a sc
 The selection missed a fault that most Rails applications would meet: a case-insensitive uniqueness validation casts an `ARRAY` to `oidvector`. Only the tests of
 the adapter showed it.
 
+## Moving a database
+
+All six steps of [the manual](../../docs/postgres-migration.md) ran against three nodes with TLS and passwords. The source had seven roles, default privileges, a partitioned audit table
+behind a `SECURITY DEFINER` trigger, and 240,000 rows. The dumps were equal, and the application's statements gave the same results as its own role, except for the temporary table that `dml` forbids.
+
+The comparison of dumps had hidden two faults of the page, which only logging in showed. It did not copy the database's owner and privileges, so a revoked `CONNECT` was open to every role.
+And a membership with `ADMIN OPTION` was dropped. `pg_restore --jobs` works; `pg_dump --jobs` is refused, for want of `pg_export_snapshot`.
+
 ## Remaining work
 
-pg-boss has worked since partitions can have foreign keys, which makes 23. The suites below have not run since `xml`, `ltree` and composite columns exist.
+pg-boss has worked since partitions can have foreign keys, which makes 23.
 
-1. ActiveRecord's tests of its adapter, 107 failures: user-defined range types 37, geometric types 28, `xml` 5, `ltree` 4, composite columns 4, and deferring a
-   constraint that is `INITIALLY IMMEDIATE` 4. Two fail without an error and were not diagnosed: `test_invalid_index`, and one that expects a serialization failure
-   inside a savepoint.
-2. Django's `postgres_tests`, 30 failures: the configuration `french` 16, and `CREATE COLLATION` 4, as in the main selection. Three fail without an error: one depends
+1. ActiveRecord's tests of its adapter, 90 failures: `CREATE TYPE`, mostly of ranges, 46, geometric types 28, and the settings `geqo` and `debug_print_plan` 5.
+   `test_invalid_index` and one that expects a serialization failure at a statement inside a savepoint fail without an error.
+2. Django's `postgres_tests`, 27 failures: the configuration `french` 16, and `CREATE COLLATION` 4, as in the main selection. Three fail without an error: one depends
    on the order of ties, and two look for an operator class in the catalog. Its setup needs the extension `bloom`.
 3. SQLAlchemy's `test/dialect/postgresql` passed 9,454 of 9,475 before `ts_headline` and subscripts of `hstore` existed.

@@ -78,13 +78,13 @@ needs the groups in the subquery's order. The differential tests cover all three
 A build whose probes answered at random ran 30 seeds of the lookups and 60 of the relational generator without a difference. A review by a
 model found one wrong result in the same day's work: `WITH d AS (DELETE parent) UPDATE child SET key = <the deleted one>` cascaded, where PostgreSQL
 reports 23503. It is now refused when it happens.
-[2,000 new seeds](postgres-regression.md#generated-statements) found no difference. The lookups had no long run of new seeds, and `FuzzNestedStatements` has not completed a run with the planner.
+[2,000 new seeds](postgres-regression.md#generated-statements) found no difference.
 
 ## Remaining
 
 | Case | Cost |
 |---|---|
-| The sort key equals a column of another table, whose index has the order | 140 to 260 times PostgreSQL's time on one query. Candidates do not follow equalities for the order |
+| [The sort key equals a column of another table](../bugs/postgres-1.md), whose index has the order | 140 to 260 times PostgreSQL's time on one query. Candidates do not follow equalities for the order |
 | The first matches lie tens of thousands of rows into the ordered index | 6 to 14 times: the rounds and then the query each read those rows |
 | `GROUP BY ... HAVING ... ORDER BY key LIMIT n` | 32 times. No probe evaluates `HAVING` |
 | An inner join with a function, `VALUES` or a subquery that is not flattened; a `FULL JOIN`; over 8 tables; a correlated block | SQLite plans alone |

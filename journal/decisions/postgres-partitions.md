@@ -14,3 +14,16 @@ A partition first took its defaults from its parent. `pg_dump` attaches partitio
 keeps its own.
 
 A hash partition uses PostgreSQL's hash, because `pg_dump` loads each partition directly. [Another entry](postgres-real-schemas.md) has the foreign keys of single partitions.
+
+## Review
+
+A model compared about 400 statements on partitions, privileges and temporary objects with PostgreSQL 18.6.
+
+- An attached table silently took its parent's order of columns, so an `INSERT` without names filled other columns. Keeping its own order would touch `*`, `COPY`, the row type and
+  `pg_attribute`. It is refused.
+- A table that a view reads could not be attached, and `pg_dump` creates views first. So Quorate could not restore its own dump of such a database. It is now attached if the numbers of its columns stay.
+- A foreign key to a table with `ON COMMIT DELETE ROWS` ended the connection. It is refused, as in PostgreSQL.
+
+On three nodes, six clients wrote the parent and one partition at all isolation levels while another detached or attached it 80 times, with 1,000 and 100,000 rows and four killed nodes.
+Of 15,536 acknowledged writes none was lost or repeated. About half of the `DETACH` statements got 40P01 while clients wrote that very partition, and none while they wrote another one through the parent.
+Beside that, 14,727 reads of same-named temporary tables and functions saw only their session's, and 1,243 queries on all nodes followed the preceding `GRANT` or `REVOKE`.

@@ -28,10 +28,33 @@ constraints and rows. A later difference on such a table counts as not comparabl
 
 Rebuilding flatters: it turns a refused temporary or partitioned table into a plain one. That is why both figures are given.
 The differences grew because more statements now run. `docs/postgres-queries.md` classifies them; a model read the statements and
-judged the window ties from their data. **The target of no silent difference is missed** by catalog details and by `SHOW`.
-The last run was on a loaded machine, and two of its errors are timeouts. One of them, in `subselect`, is new and was not examined.
+judged the window ties from their data. **The target of no silent difference is missed** by
+[23 statements about storage](../bugs/postgres-3.md). Refusing `reltoastrelid` would break psql's `\d` and `pg_dump`, and an invented TOAST table would be a false answer.
+
+The last 21 that could be corrected or refused concerned transaction modes, `CLUSTER`, `pg_stats`, `pg_enum` and `CREATE TABLE AS` on the catalog. Examining them found worse:
+a new default changed the modes of the open block, so `SHOW` could report serializable in a read-committed one. The timeout in `subselect` was a `NOT EXISTS`
+that a semi-join repeated for each of its rows. One timeout remains, of an infinite recursion inside another under a `LIMIT`.
 
 The files at the head of the 18 branch crash 18.6 itself. Use those of the release.
+
+## Files that nothing was tuned on
+
+93 further files ran once, with rebuilding. Of their 16,648 valid statements, 77.3% gave the same result and 335 another. A model read most of those, and the statements that only
+Quorate accepted. The large majority follow a refusal (date styles, rules, scrollable cursors, `setseed`), or are catalog details and printed definitions. These were bugs, and are fixed:
+
+| Bug | Effect |
+|---|---|
+| The path method `timestamp()` applied the session's offset | A wrong time outside UTC |
+| `DISTINCT ON` without `ORDER BY` ran before set-returning functions | Too many rows |
+| Two overloads that defaults make equal | The older one ran, where PostgreSQL reports 42725 |
+| `EXECUTE` on a user's aggregate | It was not checked |
+| `ON COMMIT DROP` of a parent whose heir has `DELETE ROWS` | An internal error ended the connection |
+| `LIKE ... INCLUDING INDEXES` beside a primary key | Two primary keys |
+| `JSON_QUERY` and `jsonb_to_record` for an array | An object or a quoted string was accepted |
+| `information_schema` | Every view was read-only, and domains had no checks |
+
+So the 39 files had stopped measuring what is wrong. More of this kind should be expected in features that few applications use. `has_column_privilege` of a dropped column,
+`pg_has_role` of `pg_database_owner`, the validity of partitions' indexes and the triggers of partitions in `pg_trigger` still differ. Quorate accepts invalid storage parameters and mixed `C` and `POSIX`.
 
 ## Decisions
 
@@ -55,10 +78,12 @@ The files at the head of the 18 branch crash 18.6 itself. Use those of the relea
 
 `FuzzNestedStatements` nests 62 constructs and bounds the allocated bytes. It found that nested `DISTINCT ON` and `WITH TIES` were exponential
 inside SQLite, which copies a flattened subquery to each use, and that repeated operands allocated 2 GiB before the limit on one expression
-applied. The limit now also covers the sum. The fuzzer ran for only 40 s.
+applied. The limit now also covers the sum. With the join planner it did not get past its seeds, which a test run hides: two took 12 s and ended at the memory limit of 1 GiB.
+SQLite copies a subquery that is a sort key, and each level of an iterated recursion, so the work doubles with each level. A sweep of all pairs of constructs then showed up to 17 s in
+SQLite's quadratic passes over the 16 MiB that one expression could have. Now such levels are counted, and an expression may have 1 MiB and 64 times the size of the text.
 
 Wide statements were quadratic in the analysis, which cannot be canceled: 20,000 sort keys, aggregates, `WITH` queries or `WHEN` clauses each took
-over 6 s. They now have limits or linear code. **30,000 terms with constants still keep SQLite's own compiler busy for over 2.5 s**, beyond a timeout of 1 s.
+over 6 s. They now have limits or linear code. **[30,000 terms with constants](../bugs/postgres-2.md) still keep SQLite's own compiler busy for 5 s.**
 
 ## Generated statements
 
@@ -80,7 +105,5 @@ PostgreSQL 18.6 itself failed three times, so the generators avoid or tolerate t
 
 - A function that writes is still refused in `WHERE`, under `CASE`, in an aggregate, in `RETURNING` and as a lateral source.
 - A function in `SET` that updates the same row causes no error 27000.
-- Mutual recursion in `WITH` runs until the statement's timeout, where PostgreSQL reports 0A000.
-- `date IN (SELECT timestamp ...)` reports 22008 for a date beyond the range of timestamps.
 - `xmin`, which Npgsql uses as a concurrency token, and `WHERE CURRENT OF`.
 - `JSON_VALUE` and its relatives cannot be printed, so no view or index can have them.
