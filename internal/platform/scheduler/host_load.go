@@ -16,6 +16,9 @@ const (
 	// Polling stops below minIdleShare of the processors. It uses up to a tenth of them, so it resumes only at resumeIdleShare.
 	// A wider gap lets one burst stop it for as long as a load lasts that has room for it (journal/decisions/spread-clients.md).
 	minIdleShare, resumeIdleShare = 0.10, 0.22
+	// If polling resumes within maxBriefSampleCount samples, it has filled the host itself. It then continues for
+	// exemptSampleCount samples, instead of stopping for half of the time (journal/decisions/commit-path.md).
+	maxBriefSampleCount, exemptSampleCount = 4, 60
 )
 
 // hostTimes are the totals of the processors on which the process may run, in seconds.
@@ -40,10 +43,18 @@ func readHostTimes() (times hostTimes) {
 
 func (p *pollingPolicy) observeHostLoad(previous, current hostTimes) {
 	idle, total := current.idle-previous.idle, current.total-previous.total
-	if idle < minIdleShare*total {
-		p.isHostFull.Store(true)
-	} else if idle >= resumeIdleShare*total {
-		p.isHostFull.Store(false)
+	switch {
+	case p.remainingExemptCount > 0:
+		p.remainingExemptCount--
+	case !p.isHostFull.Load():
+		p.fullSampleCount = 0
+		p.isHostFull.Store(idle < minIdleShare*total)
+	case idle < resumeIdleShare*total:
+		p.fullSampleCount++
+	default:
+		if p.isHostFull.Store(false); p.fullSampleCount < maxBriefSampleCount {
+			p.remainingExemptCount = exemptSampleCount
+		}
 	}
 }
 

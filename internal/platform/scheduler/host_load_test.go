@@ -35,3 +35,24 @@ func TestPollingStopsOnAFullHostUntilItHasRoomForPolling(t *testing.T) {
 		t.Errorf("times = %+v, expected a positive total that includes the idle time", times)
 	}
 }
+
+func TestPollingContinuesIfOnlyItFillsTheHost(t *testing.T) {
+	for fullSampleCount, expectedCount := range map[int]int{maxBriefSampleCount - 1: exemptSampleCount, maxBriefSampleCount: 0} {
+		var policy pollingPolicy
+		isFullAfter := func(idleShare float64) bool {
+			policy.observeHostLoad(hostTimes{}, hostTimes{idleShare, 1})
+			return policy.isHostFull.Load()
+		}
+		for range 1 + fullSampleCount {
+			isFullAfter(0.05)
+		}
+		isFullAfter(0.25)
+		actualCount := 0
+		for !isFullAfter(0.05) && actualCount <= exemptSampleCount {
+			actualCount++
+		}
+		if actualCount != expectedCount {
+			t.Errorf("polling continued for %d samples after a stop of %d, expected %d", actualCount, fullSampleCount, expectedCount)
+		}
+	}
+}

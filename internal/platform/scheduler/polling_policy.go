@@ -31,6 +31,8 @@ type pollingPolicy struct {
 	lossRepaidTime atomic.Int64
 	pauseEndTime   atomic.Int64
 	isHostFull     atomic.Bool
+	// These count samples of the host's load, and belong to observeHostLoad.
+	fullSampleCount, remainingExemptCount int
 }
 
 // hasSpareProcessors is false with fewer processors than the machine offers: polling would use up a quota.
