@@ -16,7 +16,7 @@ type tablePair struct {
 }
 
 // pairTables returns the pairs of which a slot selects a side.
-func (d *Decoder) pairTables(next *schema) (pairs []tablePair) {
+func (d *Decoder) pairTables(next *schema, isRestore bool) (pairs []tablePair) {
 	unmatched, unmatchedByRoot := map[tableKey]*table{}, map[uint32]*table{}
 	for _, previous := range d.schema.tables {
 		unmatched[previous.getKey()] = previous
@@ -38,7 +38,7 @@ func (d *Decoder) pairTables(next *schema) (pairs []tablePair) {
 			pair.isReplaced = slices.ContainsFunc(d.slots, func(slot change.Slot) bool {
 				return slot.Plugin == "" && slot.Selects(pair.previous.Table) != slot.Selects(pair.current.Table)
 			})
-			pair.isContinued = !pair.isReplaced && pair.current.continuesRowsOf(pair.previous)
+			pair.isContinued = !pair.isReplaced && pair.current.continuesRowsOf(pair.previous) && pair.current.keepsValuesOf(pair.previous, isRestore)
 		}
 	}
 	for _, previous := range d.schema.tables {
@@ -57,7 +57,7 @@ func (d *Decoder) decodeSchemaChange(before, after *version) error {
 	if err != nil {
 		return err
 	}
-	pairs := d.pairTables(next)
+	pairs := d.pairTables(next, before.state.LiveSpace() != after.state.LiveSpace())
 	var roots []uint32
 	for _, pair := range pairs {
 		if pair.isContinued {

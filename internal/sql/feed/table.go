@@ -2,6 +2,7 @@ package feed
 
 import (
 	"reflect"
+	"slices"
 
 	"quorate/internal/postgres/types"
 	"quorate/internal/query"
@@ -64,6 +65,43 @@ func (t *table) continuesRowsOf(previous *table) bool {
 		}
 	}
 	return true
+}
+
+// keepsValuesOf takes a previous whose rows t continues. It reports whether a consumer gets the values of each unchanged record from
+// its copy and the fills of t. Only a restore can give a column an unrelated type without changing the storage.
+func (t *table) keepsValuesOf(previous *table, isRestore bool) bool {
+	for index, column := range t.Columns {
+		formerIndex := slices.IndexFunc(previous.Columns, func(former change.Column) bool { return former.Number == column.Number })
+		if formerIndex < 0 {
+			if t.OID != 0 && column.Number <= len(previous.layout.columns) { // A restore has brought back a dropped column.
+				return false
+			}
+		} else if isRestore && previous.Columns[formerIndex].TypeOID != column.TypeOID ||
+			!keepsFormats(previous.getFormattedType(formerIndex), t.getFormattedType(index)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *table) getFormattedType(index int) *types.Type {
+	if t.formattedTypes == nil {
+		return nil
+	}
+	return t.formattedTypes[index]
+}
+
+// keepsFormats reports whether current formats each stored value of former as that did. Either may be nil.
+func keepsFormats(former, current *types.Type) bool {
+	if former == nil || current == nil {
+		return former == current
+	}
+	former, current = former.GetBase(), current.GetBase()
+	return former.Kind == current.Kind && keepsFormats(former.Element, current.Element) &&
+		!slices.ContainsFunc(former.Labels, func(label types.EnumLabel) bool { return !slices.Contains(current.Labels, label) }) &&
+		slices.EqualFunc(former.Fields, current.Fields, func(left, right types.Field) bool {
+			return left.Name == right.Name && keepsFormats(left.Type, right.Type)
+		})
 }
 
 // hasDefinitionOf ignores the publications.
