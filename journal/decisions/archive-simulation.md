@@ -50,7 +50,19 @@ Seeds with wrong clocks start at cluster version 6. Before it, 2 of 150 restored
 Fourteen rules were switched off in turn, by hand. CI's 16 seeds and the older tests caught eight, so the other six got scripts in `clock_script_test.go`, which catch them.
 
 Another model checked `restore --time` on real processes, through the upgrade from 0.5.0, wipes, reboots and outages: all 372 times were exact, and none was refused. That run had no rollback,
-wrong clock or S3.
+wrong clock or S3, so a third model ran those on three real processes under writes. Its build added an offset from a file to `time.Now`.
+
+| Runs | On SeaweedFS | Steps of the majority's clock | Exact | Refused | Wrong |
+|---|---|---|---|---|---|
+| 3 | 3 | None | 154 | 38 | 0 |
+| 14 | 5 | From 20 s to 35 days, forward and back | 416 | 816 | 0 |
+
+The runs had 40 rollbacks of every disk, each of which the cluster refused until the newer disks returned, or a `recover` or a restore followed, and 16 of one disk. The latest state was exact in each run.
+Clocks that jump several times a minute show most times twice or skip them, hence the refusals; their reasons were not checked one by one. With a retention of 9 minutes, no step expired a state.
+One more run served from old images. SeaweedFS had blocked the first upload for 15 s to create a volume, so the archive was still empty, which is [core-1](../bugs/core-1.md). The later runs waited for a checkpoint.
+
+`TestRestoreRefusesAnOutdatedHistory` had come to accept either a refusal or the latest state. The state is right: 0.5.0 selects the successor too, and its test got a refusal only by calling `Restore` on the
+outdated history, which the command never did for that target. The test now expects one outcome in each case.
 
 ## Wrong guesses
 

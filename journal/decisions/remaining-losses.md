@@ -62,3 +62,14 @@ The audit found three bugs in the counters against a restored memory, which [old
 
 Seeds 400000001 to 400100000 of the consensus simulator pass at 1cd1facd, with 405,118 disk losses and 205,612 cold starts. A quarter of them exchange counters. No random seed restores a
 memory, so only the scripts test that detection.
+
+## Review before the release
+
+A model read the changes since 0.5.0 in snapshot transfer, restore, replicas, the change feed and the upgrade, and tried each suspicion on real processes. Each bug lay where a rule met a path
+that its tests did not take: [timed-key-archive](../bugs/timed-key-archive.md), [abandoned-replica](../bugs/abandoned-replica.md) and [feed-timelines](../bugs/feed-timelines.md). It found none in snapshot transfer.
+
+| Random runs on real processes | Checked | Result |
+|---|---|---|
+| Six nodes in two regions, two of six runs upgraded from 0.5.0: 17 promotions and 21 switchovers, with kills, reboots, wipes and images | Reads, each write once, a mirror of the feed, the archive | No violation |
+| Six runs of 14 faults between 0.5.0 and 0.6.0 in both directions, including images restored in place on a majority | Each write once, the refusal of the images, the archive | No violation |
+| A timed key through 19 combinations of protocol, database and kind of write, after a restore of a backup and of the archive | No second effect | All refused |
