@@ -149,14 +149,15 @@ func TestGeneratedLoadEqualsInsertsThroughLeaderChanges(t *testing.T) {
 			if node.queryRoot("t") != formerRoot {
 				attachedCount++
 			}
-			const laterSQL = "INSERT OR IGNORE INTO t (u, padding) VALUES (-5, 1); SELECT id, typeof(a), typeof(b), typeof(c) FROM t ORDER BY id, u"
+			// SQLite must also be able to free and reuse space in the built pages.
+			const laterSQL = "DELETE FROM t WHERE u % 3 = 1; INSERT OR IGNORE INTO t (u, padding) VALUES (-5, 1); SELECT id, typeof(a), typeof(b), typeof(c) FROM t ORDER BY id, u"
 			requireEqual(t, node.executeAtomic(laterSQL), serial.executeAtomic(laterSQL))
 			node.requireIntegrity()
 			requireSameContent(t, node.testNode, serial)
 		})
 	}
 	if attachedCount == 0 {
-		t.Error("no load has attached its pages, expected most")
+		t.Error("no load has attached its pages, expected at least one")
 	}
 }
 
