@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 type idleShare struct {
 	pending       []*sharedStep
 	nextStartTime time.Time
+	// maxShare, unless it is 0, replaces idleTimeShare.
+	maxShare float64
 	// While reserved is positive, the steps overtake the queued writes.
 	reserved reservedShare
 	// delayTime is the average wait of a step for the writer. With a reserved share it is all the time between two steps
@@ -59,7 +62,7 @@ func (s *idleShare) recordCommit(step *sharedStep) {
 }
 
 func (s *idleShare) getShare() float64 {
-	return max(idleTimeShare*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare, float64(s.reserved))
+	return max(cmp.Or(s.maxShare, idleTimeShare)*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare, float64(s.reserved))
 }
 
 // getMinStepTime returns the length that steps need for their least share, since each is delayed.

@@ -109,7 +109,7 @@ func (b *indexBuild) applyLogBatch(head *writer.Head) error {
 	}
 	b.share.lastEndTime = time.Time{}
 	for isFirst := true; (isFirst || len(edits) > 0) && err == nil; isFirst = false {
-		editCount := max(b.pacer.getStepPageCount(), int(b.share.getMinStepTime()/pageTime))
+		editCount := max(b.pacer.getBuildStepPageCount(), int(b.share.getMinStepTime()/pageTime))
 		chunk, reachedPosition := edits[:min(len(edits), editCount)], b.logPosition
 		if edits = edits[len(chunk):]; len(edits) == 0 {
 			reachedPosition = position

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/sql/sorter"
 	"quorate/internal/sql/staged"
 	"quorate/internal/sql/writer"
+	"quorate/internal/storage/pagestore"
 )
 
 // runBlockBytes is the size of a block of a stored run. A merge holds one for each run.
@@ -45,6 +46,8 @@ func (b *treeBuild) reportBuildProgress(current phase, doneCount, totalCount int
 	}
 	b.reportProgress(current, doneCount, totalCount)
 }
+
+func (b *treeBuild) getStepBytes() int { return b.pacer.getBuildStepPageCount() * pagestore.PageSize }
 
 // runProgressStep runs write, and stores b.progress as write leaves it.
 func (b *treeBuild) runProgressStep(growthBytes int, write func(*writer.Head, *stagedSets) error) error {
@@ -111,7 +114,7 @@ func (b *treeBuild) storeRun(runs []sorter.Run, scan *tableScan) error {
 	var extent [2]int64
 	for hasEnded := false; !hasEnded; {
 		var blocks [][]byte
-		for sizeBytes := 0; sizeBytes < b.pipeline.getStepBytes() && !hasEnded; sizeBytes += runBlockBytes {
+		for sizeBytes := 0; sizeBytes < b.getStepBytes() && !hasEnded; sizeBytes += runBlockBytes {
 			block := make([]byte, 0, runBlockBytes+runBlockBytes/8)
 			for len(block) < runBlockBytes && !hasEnded {
 				entry, err := merger.Next()
@@ -232,7 +235,7 @@ func (b *treeBuild) mergeRuns(reader *versionReader, runs []sorter.Run, entryCou
 	}
 	for !b.progress.IsMerged {
 		b.reportBuildProgress(phaseStoring, int(b.progress.MergedCount), entryCount)
-		if err := batch.fill(b.pipeline.getStepBytes()); err != nil {
+		if err := batch.fill(b.getStepBytes()); err != nil {
 			return err
 		}
 		if b.index.isRewrite {

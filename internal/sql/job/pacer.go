@@ -63,14 +63,21 @@ func (p *pacer) getDelay() time.Duration {
 	return min(p.latency, maxDelay) - time.Since(p.stepEndTime)
 }
 
-func (p *pacer) getStepTime() time.Duration {
+func (p *pacer) getStepTime() time.Duration { return p.divideLatency(4) }
+
+// divideLatency returns that part of usualLatency, within the bounds of a step.
+func (p *pacer) divideLatency(divisor time.Duration) time.Duration {
 	if p.isUrgent || !p.isBusy() {
 		return maxStepTime
 	}
-	return min(max(p.usualLatency/4, minStepTime), maxStepTime)
+	return min(max(p.usualLatency/divisor, minStepTime), maxStepTime)
 }
 
 func (p *pacer) getStepPageCount() int { return int(p.getStepTime() / pageTime) }
+
+// getBuildStepPageCount is getStepPageCount for an index build. That lasts minutes, so its steps set the p99 of other writes
+// (journal/decisions/reserved-share.md).
+func (p *pacer) getBuildStepPageCount() int { return int(p.divideLatency(16) / pageTime) }
 
 // scaleRowCount returns the size of a step of stepTime, given that of the last one.
 func (p *pacer) scaleRowCount(rowCount int, stepTime time.Duration) int {

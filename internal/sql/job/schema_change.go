@@ -24,6 +24,8 @@ const (
 	urgentStallCount, lockingStallCount = 3, 8
 	// resumedShare is the initial reserved share of a build that an earlier leader has started. Its epoch may be short too.
 	resumedShare = 0.33
+	// catchUpIdleTimeShare replaces idleTimeShare for the catch-up.
+	catchUpIdleTimeShare = 0.3
 )
 
 var errNotCaughtUp = errors.New("the built indexes lack too many changes")
@@ -93,7 +95,7 @@ func (c *schemaChange) close() {
 	for _, build := range c.builds {
 		build.close()
 	}
-	c.share.reserved = 0
+	c.share.reserved, c.share.maxShare = 0, 0
 }
 
 // lowerStatements replaces the statements of a PostgreSQL database by those that they will pass to their substitute.
@@ -141,6 +143,7 @@ func (c *schemaChange) run() (writer.Result, error) {
 			return writer.Result{}, err
 		}
 	}
+	c.share.maxShare = catchUpIdleTimeShare
 	if slices.ContainsFunc(c.builds, func(build *indexBuild) bool { return slices.Contains(c.epoch.getStagedSets().inherited, build.set) }) {
 		c.share.reserved = resumedShare
 	}
