@@ -97,7 +97,7 @@ took 1.7 times as long for each row, so the higher ratio is not all due to the c
 
 Five 8-core machines held 65 million shipments (24 GiB, loaded in 245 s) and served the rated load, which updates the indexed column 5,600 times a second.
 Another table was offered 5,000 rows a second and expired them. Nodes were killed and replaced one after another. **The build finished in neither run**
-([bulk-5](../bugs/bulk-5.md)). No request of the main job failed. The table has its p99 of 10 s periods in ms, as median (maximum).
+([bulk-5](../bugs/bulk-5.md)). [Later runs](reserved-share.md#the-full-size) finished. No request of the main job failed. The table has its p99 of 10 s periods in ms, as median (maximum).
 
 | Run | Beside the main job and churn | Reads | Writes |
 |---|---|---|---|

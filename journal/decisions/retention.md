@@ -52,7 +52,7 @@ On two nodes of a shared machine, 2,000 rows a second were inserted into a Postg
 and a node's directory between 137 and 242 MiB. In the database `quorate` on three nodes, with three indexes, it was 56 to 59 MiB and 130 to 252 MiB from minute 2 to 60.
 
 At the [full size](bulk-work.md#the-full-size-under-churn), the expiry deleted 1,500 to 3,000 of 5,000 rows a second on a saturated leader, and fell 700,000 rows behind.
-A backlog of more than one round now takes a fifth of the writer however busy it is. It still reached 270,000 ([bulk-6](../bugs/bulk-6.md)).
+With a nominal fifth of the writer for a backlog it still reached 270,000 ([bulk-6](../bugs/bulk-6.md)). It now [reserves what it needs](reserved-share.md).
 
 Shorter steps, in the least disturbed run on a busy host, with 4 s for each case. Without deletions the p99 was 3.3 to 3.5 ms.
 
