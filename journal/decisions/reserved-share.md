@@ -84,7 +84,8 @@ Later in the first run, a leader resigned over a stalled disk, and the machine w
 The overload began while the expiry had 5% of the writer, but it then took up to 75%, for a backlog of 10,000 rows. It now tolerates a minute's worth of rows, with at most a fifth of the writer.
 On a leader that stays saturated the backlog therefore settles at about that size. This was checked in a model of the controller and on three local nodes, not at the full size.
 
-## Remaining
+### A backlog that takes long to count
 
-- A count of the backlog ends after a second. A new leader that finds a larger one, of several million rows, has no rate and keeps a fifth of the writer ([bulk-8](../bugs/bulk-8.md)).
-- Storing runs and leaves has no reserved share. Its work is finite.
+A count used to end after a second, at a few million rows. A new leader that found more had no rate, and would have kept a fifth of the writer while the backlog grew. An expiry whose reserved share exceeds
+what the idle time gives now finishes its counts, which still take at most a tenth of its time. Raising the share whenever the database grows needs no count, but a load into another table would trigger it.
+On one node with a backlog of 12 million rows, whose writer 24 clients saturated with 33,000 expiring rows a second, the expiry only kept even for 50 s. After its second count it deleted 79,000 a second.

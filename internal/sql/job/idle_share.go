@@ -61,9 +61,16 @@ func (s *idleShare) recordCommit(step *sharedStep) {
 	}
 }
 
-func (s *idleShare) getShare() float64 {
-	return max(cmp.Or(s.maxShare, idleTimeShare)*min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1), minWriterShare, float64(s.reserved))
+func (s *idleShare) getIdleShare() float64 {
+	return cmp.Or(s.maxShare, idleTimeShare) * min(float64(s.availableTime)/float64(max(s.elapsedTime, 1)), 1)
 }
+
+func (s *idleShare) getShare() float64 {
+	return max(s.getIdleShare(), minWriterShare, float64(s.reserved))
+}
+
+// dependsOnReservation reports whether the writer's idle time gives the job less than its reserved share.
+func (s *idleShare) dependsOnReservation() bool { return s.getIdleShare() < float64(s.reserved) }
 
 // getMinStepTime returns the length that steps need for their least share, since each is delayed.
 func (s *idleShare) getMinStepTime() time.Duration {

@@ -80,3 +80,16 @@ func TestRowsThatExpireAtOneInstantDoNotRaiseTheRate(t *testing.T) {
 		}
 	}
 }
+
+func TestJobDependsOnItsReservationOnlyWithoutEnoughIdleTime(t *testing.T) {
+	for _, test := range []struct {
+		reserved      reservedShare
+		availableTime time.Duration
+		expected      bool
+	}{{0, 0, false}, {backlogShare, time.Second, false}, {backlogShare, 200 * time.Millisecond, true}} {
+		share := idleShare{reserved: test.reserved, elapsedTime: time.Second, availableTime: test.availableTime}
+		if actual := share.dependsOnReservation(); actual != test.expected {
+			t.Errorf("%+v: dependsOnReservation() = %t", test, actual)
+		}
+	}
+}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// A search counts the rows beyond those that it keeps for at most maxCountTime.
+	// A search counts the rows beyond those that it keeps for at most maxCountTime. An expiry that depends on its reserved share
+	// counts them all, because that share follows the growth of the count.
 	maxCountTime = time.Second
 	// failureRetryInterval is the time after which the rows whose deletion has failed are tried again.
 	failureRetryInterval = time.Minute
@@ -61,7 +62,7 @@ func (t *expiringTable) searchRows(k *retentionKeeper, maxKeyCount int) {
 	keyQuery, _ := t.statement.selectKeys(nil)
 	err := queryKeys(k.connection.Session, t.statement, keyQuery, session.NewRequestEnvironment(k.now), func(key []query.Value) error {
 		if foundCount++; t.hasMoreKeys {
-			if foundCount%progressInterval == 0 && time.Since(countStartTime) > maxCountTime {
+			if foundCount%progressInterval == 0 && time.Since(countStartTime) > maxCountTime && !k.share.dependsOnReservation() {
 				return errSearchComplete
 			}
 			return nil
