@@ -19,6 +19,8 @@ type Epoch struct {
 	Options Options
 	// JobRecords holds the job records at the start of the epoch.
 	JobRecords database.Records
+	// RestoreID is database.State.FinishedRestoreID, which is constant during the epoch.
+	RestoreID uint64
 	// Staging is a claim of the staging space if an earlier epoch has left pages there, and otherwise nil.
 	Staging *Staging
 	// BeforeSeal may be set by the epoch observer. It runs as the last step of each batch, and its error ends the executor.
@@ -39,7 +41,7 @@ func (e *executor) startEpoch() *Epoch {
 	e.observer, e.stagingOwner = rowObserver{}, nil
 	e.resumeBlockedWrites()
 	e.epoch = &Epoch{
-		Options: e.options, JobRecords: e.jobRecords, writer: e.Writer,
+		Options: e.options, JobRecords: e.jobRecords, RestoreID: e.state.FinishedRestoreID, writer: e.Writer,
 	}
 	if e.pages.PageCount(e.state.StagingSpace()) > 0 {
 		e.epoch.Staging = (&Head{e}).ClaimStaging()
