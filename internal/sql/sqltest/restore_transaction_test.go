@@ -34,3 +34,27 @@ func TestRestoreEndsTheSerializableTransactionsThatMayHoldSequenceValues(t *test
 	node.beginWithOptions(options).mustCommit()
 	requireEqual(t, d.MustRun("SELECT id FROM orders"), "1")
 }
+
+func TestTransactionFromBeforeARestoreDoesNotResumeUnderTheNextLeader(t *testing.T) {
+	for _, options := range []service.TransactionOptions{{IsResumable: true}, readCommittedOptions} {
+		node := newTestNode(t)
+		d := node.CreateDatabase("shop", createOrderSQL)
+		backup := node.readBackup()
+		earlier := node.beginWithOptions(options)
+		earlier.runPostgres(d, insertOrderSQL)
+		earlierLog := earlier.ExportLog()
+		earlier.Rollback()
+		require.NoError(t, node.restoreFrom(backup, true))
+		later := node.beginWithOptions(options)
+		requireEqual(t, later.runPostgres(d, insertOrderSQL), "1")
+		node.restartWriter()
+
+		options.ResumedLog = earlierLog
+		_, err := node.Begin(t.Context(), options)
+		requireEqual[error](t, err, writer.ErrRestored)
+		options.ResumedLog = later.ExportLog()
+		later.Suspend()
+		node.beginWithOptions(options).mustCommit()
+		requireEqual(t, d.MustRun("SELECT id FROM orders"), "1")
+	}
+}

@@ -35,13 +35,11 @@ const (
 // each table. The next leader generates rowids above it, so those transactions can keep theirs.
 type epoch struct {
 	*writer.Epoch
-	// leadershipID is random, and stays the same across a restore.
+	// leadershipID is a result of newLeadershipID.
 	leadershipID uint64
 	allocator    *rowid.Allocator
 	wake         chan struct{}
 
-	// followsRestore says that a restore has ended the previous epoch, and no leader change.
-	followsRestore bool
 	// startSequence identifies the last version before the epoch. previousLeadershipID is from lockLeadershipKey, or 0.
 	startSequence, previousLeadershipID uint64
 	// isLockLeadershipOutdated makes the next batch replace that record. See publishLockLeadership for the other.
@@ -67,17 +65,17 @@ type ceiling struct {
 // startEpoch must precede the first write of started.
 func (m *Manager) startEpoch(started *writer.Epoch) {
 	e := &epoch{
-		Epoch: started, leadershipID: rand.Uint64(), allocator: m.database.Rowids, lockOrigins: map[string]lockOrigin{},
+		Epoch: started, leadershipID: newLeadershipID(rand.Uint64(), started.RestoreID), allocator: m.database.Rowids, lockOrigins: map[string]lockOrigin{},
 		wake: make(chan struct{}, 1), ceilings: map[rowid.TableID]*ceiling{}, stored: make(chan struct{}),
 	}
 	e.lossTimes = map[uint64]time.Time{}
 	previous := m.epoch.Load()
-	e.followsRestore = previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored)
-	if e.followsRestore {
-		e.leadershipID = previous.leadershipID
+	isRestored := previous != nil && errors.Is(context.Cause(previous.Context), writer.ErrRestored)
+	if isRestored {
+		e.leadershipID = newLeadershipID(previous.leadershipID, started.RestoreID)
 	}
 	m.inheritLocks(e)
-	m.pauseForHolders(e, !e.followsRestore)
+	m.pauseForHolders(e, !isRestored)
 	inherited := decodeCeilings(started.JobRecords)
 	for table, value := range inherited {
 		e.ceilings[table] = &ceiling{committed: value, requested: value}

@@ -6,35 +6,50 @@ import (
 	"slices"
 
 	"quorate/internal/query"
-	"quorate/internal/sql/database"
+	"quorate/internal/service"
 	"quorate/internal/sql/writer"
 )
 
-// A restore sets the sequences of PostgreSQL databases back, which no repetition of a statement reveals. It therefore ends
-// the serializable transactions there that may write, as it ends all at read committed.
+// A restore sets the sequences of PostgreSQL databases back and replaces locked rows, which no repetition of a log reveals. It
+// therefore ends the transactions that may write there or at read committed, also if they resume under a later leader.
+
+// restoreMask selects the bits of a leadershipID that come from writer.Epoch.RestoreID. The others are random, and stay
+// the same across a restore.
+const restoreMask = 1<<24 - 1
+
+func newLeadershipID(termID, restoreID uint64) uint64 {
+	return termID&^restoreMask | restoreID&restoreMask
+}
+
+func isSameTerm(firstID, secondID uint64) bool { return (firstID^secondID)&^restoreMask == 0 }
+
+// isSameRestore takes leadershipIDs or the IDs of restores.
+func isSameRestore(firstID, secondID uint64) bool { return (firstID^secondID)&restoreMask == 0 }
 
 // checkRestoreLocked precedes each serializable statement, and makes the commit check for a later restore.
 func (t *Transaction) checkRestoreLocked(statement *query.Statement) error {
-	if t.firstEpoch == nil || t.options.ReadOnly || !statement.IsPostgres() {
+	e := t.firstEpoch
+	if e == nil || t.options.ReadOnly || !statement.IsPostgres() {
 		return nil
 	}
-	if t.log.Epoch = t.firstEpoch.Epoch; errors.Is(context.Cause(t.firstEpoch.Context), writer.ErrRestored) {
+	// The epoch of a restore starts before its version is published.
+	if t.log.Epoch = e.Epoch; t.selectedRestoreID != e.RestoreID || errors.Is(context.Cause(e.Context), writer.ErrRestored) {
 		return t.endLocked(writer.ErrRestored)
 	}
 	return nil
 }
 
-// checkRestoreOfImportedLogLocked is checkRestoreLocked for a resumption that has attached its version. A restore
-// keeps the leadershipID and changes the schema, so the rare other change of the schema after one counts too.
+// checkRestoreOfImportedLogLocked is checkRestoreLocked for a resumption.
 func (t *Transaction) checkRestoreOfImportedLogLocked(origin logOrigin) error {
 	statements := t.log.Request.Statements
 	index := slices.IndexFunc(statements, func(statement query.Statement) bool { return statement.IsPostgres() })
-	if index < 0 || t.firstEpoch == nil {
+	switch {
+	case t.firstEpoch == nil || t.options.ReadOnly || index < 0 && t.options.Isolation != service.IsolationReadCommitted:
 		return nil
-	}
-	if t.firstEpoch.followsRestore && origin.leadershipID == t.firstEpoch.leadershipID &&
-		!database.AreCompatibleVersions(origin.definitionVersion, t.claims.definitionVersion) {
+	case !isSameRestore(origin.leadershipID, t.firstEpoch.RestoreID):
 		return writer.ErrRestored
+	case index < 0:
+		return nil
 	}
 	return t.checkRestoreLocked(&statements[index])
 }

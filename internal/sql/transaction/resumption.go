@@ -159,6 +159,9 @@ func (l *earlyLocker) LockRows(request session.LockRequest) error {
 // resumeLocked first runs the imported log to reserve its rowids. It runs the log again to lock its other rows,
 // and only then with t.deferredQueries, because a new leader keeps the rows for a limited time.
 func (t *Transaction) resumeLocked(imported importedLog) error {
+	if err := t.checkRestoreOfImportedLogLocked(imported.origin); err != nil {
+		return err
+	}
 	if err := t.restoreLocksLocked(imported.origin, imported.areLocksKept); err != nil {
 		return err
 	}
@@ -175,9 +178,6 @@ func (t *Transaction) resumeLocked(imported importedLog) error {
 	defer func() { t.claims.owner.IsRelocking = false }()
 	if t.options.ReadOnly || t.readCommitted.isActive {
 		return nil
-	}
-	if err := t.checkRestoreOfImportedLogLocked(imported.origin); err != nil {
-		return err
 	}
 	if err := t.relockRowsLocked(); err != nil || len(t.deferredQueries) == 0 {
 		return err
@@ -211,7 +211,7 @@ func (m *Manager) FindCommit(log []byte, request query.Request) (hasCommitted, i
 		_, hasCommitted, err = answer.Find(head)
 		return err
 	})
-	return hasCommitted, origin.leadershipID != current.leadershipID, cmp.Or(commitError, runError)
+	return hasCommitted, !isSameTerm(origin.leadershipID, current.leadershipID), cmp.Or(commitError, runError)
 }
 
 // FindKeyRecord returns what has committed under idempotencyKey, or nil.

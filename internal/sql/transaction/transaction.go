@@ -26,8 +26,9 @@ type Transaction struct {
 	manager *Manager
 	// id is the same in each resumption.
 	id rowid.WriteID
-	// firstEpoch is the latest one at Begin, or nil.
-	firstEpoch *epoch
+	// firstEpoch is the latest one at Begin, or nil. selectedRestoreID is FinishedRestoreID of the version that was last selected.
+	firstEpoch        *epoch
+	selectedRestoreID uint64
 
 	mutex sync.Mutex
 	// options.IsResumable is cleared when the log is discarded.

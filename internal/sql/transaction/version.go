@@ -165,6 +165,7 @@ func (t *Transaction) selectLatestVersionLocked() error {
 	}
 	if err == nil {
 		t.setBaseLocked(pages, state.SchemaVersion())
+		t.selectedRestoreID = state.FinishedRestoreID
 	}
 	return err
 }
