@@ -1,6 +1,7 @@
 package secure_test
 
 import (
+	"strings"
 	"testing"
 
 	"quorate/api"
@@ -15,7 +16,9 @@ func TestMembershipCommandsSucceedWhenRepeated(t *testing.T) {
 	require.NoError(t, standby.Start())
 	_, err = standby.WaitForStatus(ctx, func(status api.Status) bool { return status.State == api.StateLearner })
 	require.NoError(t, err)
-	runner.expectSuccess("learner (standby)", "member", "list")
+	require.WaitUntil(t, clustertest.Timeout, "the committed view has the standby", func() bool { // Its own status shows an uncommitted one.
+		return strings.Contains(runner.expectSuccess("voter (leader)", "member", "list"), "learner (standby)")
+	})
 	for _, step := range [][]string{
 		{"is the leader", "leader", "transfer", "n2"},
 		{"n4 has replaced n3", "member", "replace", "n3", "n4"},
