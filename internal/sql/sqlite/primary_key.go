@@ -26,7 +26,7 @@ func (c *Conn) IsTable(name string) (_ bool, err error) {
 // ForgetKeyColumns.
 func (c *Conn) GetKeyColumns(table string) (_ []KeyColumn, err error) {
 	defer c.recoverTrap(&err, debug.SetPanicOnFault(true))
-	return c.findKeyColumns(table), nil
+	return c.findKeyColumns(table)
 }
 
 // GetKeyColumns is Conn.GetKeyColumns for the table of the row.
@@ -34,17 +34,18 @@ func (r *RowChange) GetKeyColumns() []KeyColumn {
 	if r.OldRowid != 0 || r.NewRowid != 0 {
 		return nil
 	}
-	return r.conn.findKeyColumns(r.Table)
+	columns, _ := r.conn.findKeyColumns(r.Table) // The pre-update hook has cached them.
+	return columns
 }
 
 // ForgetKeyColumns must follow a change of the schema.
 func (c *Conn) ForgetKeyColumns() { c.keyColumns = nil }
 
-// findKeyColumns calls the module directly, because a Statement cannot run inside another.
-func (c *Conn) findKeyColumns(table string) []KeyColumn {
+// findKeyColumns calls the module directly, because a Statement cannot run inside another. It fails after an interruption.
+func (c *Conn) findKeyColumns(table string) ([]KeyColumn, error) {
 	columns, found := c.keyColumns[table]
 	if found {
-		return columns
+		return columns, nil
 	}
 	sql := c.copyString("PRAGMA index_info(" + syntax.QuoteString(table) + ")")
 	c.module.Xsqlite3_prepare_v3(c.handle, sql, -1, 0, c.scratch, 0)
@@ -55,11 +56,12 @@ func (c *Conn) findKeyColumns(table string) []KeyColumn {
 		})
 	}
 	c.module.Xsqlite3_free(sql)
-	if c.module.Xsqlite3_finalize(statement) == codeOK && statement != 0 {
-		if c.keyColumns == nil {
-			c.keyColumns = map[string][]KeyColumn{}
-		}
-		c.keyColumns[strings.Clone(table)] = columns
+	if c.module.Xsqlite3_finalize(statement) != codeOK || statement == 0 {
+		return nil, c.checkCode(codeOK)
 	}
-	return columns
+	if c.keyColumns == nil {
+		c.keyColumns = map[string][]KeyColumn{}
+	}
+	c.keyColumns[strings.Clone(table)] = columns
+	return columns, nil
 }

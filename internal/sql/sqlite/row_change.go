@@ -45,7 +45,13 @@ func (i *imports) Xgo_preupdate_hook(_, _, operation, _, table int32, oldRowid, 
 	i.revocation.suspend()
 	change := &i.observers.change
 	*change = RowChange{Operation: Action(operation), Table: i.memory.aliasString(table), OldRowid: oldRowid, NewRowid: newRowid, conn: i.Conn}
-	i.observers.observeRow(change)
+	var keyError error
+	if oldRowid == 0 && newRowid == 0 {
+		_, keyError = i.findKeyColumns(change.Table)
+	}
+	if keyError == nil { // Otherwise the row would appear to have a rowid. The statement fails with the same error.
+		i.observers.observeRow(change)
+	}
 	if change.Operation == ActionUpdate && newRowid != oldRowid && i.observers.observeExplicitRowid != nil {
 		i.observers.observeExplicitRowid(change.Table, newRowid)
 	}
