@@ -122,7 +122,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [replacement](decisions/replacement.md) | Replacing a node in passes from all sources | current |
 | [report-executor](decisions/report-executor.md) | Reports run in a vectorized executor on the leaf pages | current |
 | [request-path](decisions/request-path.md) | One pool of workers for clients and peers | current |
-| [reserved-share](decisions/reserved-share.md) | A job that falls behind reserves a share of the writer | in progress |
+| [reserved-share](decisions/reserved-share.md) | A job that falls behind reserves a share of the writer | current |
 | [restore](decisions/restore.md) | A restore streams through the log | current |
 | [retention](decisions/retention.md) | Expiring rows | current |
 | [retired-keys](decisions/retired-keys.md) | Never generating a deleted key again | current |
@@ -197,8 +197,8 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [bulk-2](bugs/bulk-2.md) | a long write starts again after a leader change | open |
 | [bulk-3](bugs/bulk-3.md) | each parent row that follows a deferred violation scans the children | open |
 | [bulk-4](bugs/bulk-4.md) | the third attempt of a long write locks its tables | open |
-| [bulk-5](bugs/bulk-5.md) | an index build on a heavily updated column may not finish under churn | open |
-| [bulk-6](bugs/bulk-6.md) | the expiry falls behind on a saturated leader | open |
+| [bulk-5](bugs/bulk-5.md) | an index build on a heavily updated column did not finish under churn | closed |
+| [bulk-6](bugs/bulk-6.md) | the expiry fell behind on a saturated leader | closed |
 | [bulk-7](bugs/bulk-7.md) | a long write waited for transactions on unrelated tables | closed |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
@@ -293,6 +293,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [drivers-3](bugs/drivers-3.md) | A `CURRENT_DATE` default ignored the session's time zone | closed |
 | [faults-1](bugs/faults-1.md) | a voter that could not replicate succeeded a failed leader | closed |
 | [feed-1](bugs/feed-1.md) | the change feed lost a position during consecutive replacements | closed |
+| [feed-catalog](bugs/feed-catalog.md) | a change of only the catalog left a consumer with other values | closed |
 | [feed-timelines](bugs/feed-timelines.md) | a consumer continued from a change that the cluster had lost | closed |
 | [final13-1](bugs/final13-1.md) | an upsert in a trigger of 0.4.0 matched no new index on a `TIME(n)` cast | closed |
 | [final13-3](bugs/final13-3.md) | workers that hold rows for over 5 s starve an update of their whole queue | open |
@@ -371,6 +372,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [inputs-8](bugs/inputs-8.md) | A misplaced `COMMIT` silently discarded the lines before it | closed |
 | [inputs-9](bugs/inputs-9.md) | An upsert without a conflict target, or with two clauses, updated a row twice | closed |
 | [instead-of-lock](bugs/instead-of-lock.md) | `RETURNING` on a view locked no row | closed |
+| [interrupted-key](bugs/interrupted-key.md) | An interrupted write to a WITHOUT ROWID table damages a concurrent index build | fixed |
 | [jobs-1](bugs/jobs-1.md) | followers served stale rows after a long write | closed |
 | [jobs-10](bugs/jobs-10.md) | backups held the text of rows that a long write had deleted | closed |
 | [jobs-11](bugs/jobs-11.md) | a retry without the batched flag ran beside its batched statement | closed |

@@ -152,6 +152,13 @@ report. The change and the quieter machine are not separated. Seven large report
 - `LIMIT` first stored its whole input. It now stops the tasks.
 - The states of large percentiles were charged twice, so a median of 20 million rows failed within its budget.
 
+## Beside concurrent writes
+
+Three voters and a replica ran reports while three clients made transfers and a fourth added and dropped columns and indexes and rewrote a table. The reports checked the total, each
+account against its entries, digests of overflowing values, the last acknowledged write, equal results within `REPEATABLE READ READ ONLY`, a transaction's own writes
+around a savepoint, and cursors; some had timeouts of 1 to 60 ms. Two thirds required the executor. In 145 s with 53,799 transfers, three kills, three wipes and two pauses,
+all 6,032 checks passed, about a quarter from each node. The tables had 20,000 and about 250,000 rows, so spilling was not the subject.
+
 ## Remaining work
 
 1. `INSERT ... SELECT`, `CREATE TABLE AS` and `REFRESH MATERIALIZED VIEW`, and `REPEATABLE READ` without `READ ONLY`. All need the pages
