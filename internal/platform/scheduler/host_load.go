@@ -17,7 +17,7 @@ const (
 	// A wider gap lets one burst stop it for as long as a load lasts that has room for it (journal/decisions/spread-clients.md).
 	minIdleShare, resumeIdleShare = 0.10, 0.22
 	// If polling resumes within maxBriefSampleCount samples, it has filled the host itself. It then continues for
-	// exemptSampleCount samples, instead of stopping for half of the time (journal/decisions/commit-path.md).
+	// exemptSampleCount samples, instead of stopping for half of the time (journal/decisions/interactive-tail.md).
 	maxBriefSampleCount, exemptSampleCount = 4, 60
 )
 
