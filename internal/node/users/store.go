@@ -26,6 +26,7 @@ const strongVerifierPrefix = "strong-verifier/"
 // Store reads the users from the local database, and changes them on the leader.
 type Store struct {
 	machine                  *statemachine.Machine
+	getCatalog               func() *database.Catalog
 	initialVerifier          string // It is empty without an initial password.
 	hasStrongInitialPassword bool
 	changeMutex              sync.Mutex // Orders changes.
@@ -33,7 +34,8 @@ type Store struct {
 
 // NewStore returns the Store of machine. initialPassword, if set, is that of api.DefaultUser while no user exists.
 func NewStore(machine *statemachine.Machine, initialPassword string) (s *Store, err error) {
-	s = &Store{machine: machine, hasStrongInitialPassword: security.IsStrongPassword(initialPassword)}
+	s = &Store{machine: machine, getCatalog: func() *database.Catalog { return machine.Database.Catalog() },
+		hasStrongInitialPassword: security.IsStrongPassword(initialPassword)}
 	if initialPassword != "" {
 		s.initialVerifier, err = security.NewVerifier(initialPassword)
 	}
@@ -46,7 +48,7 @@ func decodeCredential(record []byte) service.Credential {
 }
 
 func (s *Store) getRecords() database.Records {
-	return s.machine.Database.Catalog().Records.SelectPrefix(recordPrefix)
+	return s.getCatalog().Records.SelectPrefix(recordPrefix)
 }
 
 // ListUsers returns the users in the local database.
@@ -59,7 +61,7 @@ func (s *Store) ListUsers() (users []api.User) {
 
 // HasUsers is also true while the records are not loaded.
 func (s *Store) HasUsers() bool {
-	catalog := s.machine.Database.Catalog()
+	catalog := s.getCatalog()
 	return !catalog.IsLoaded || len(catalog.Records.SelectPrefix(recordPrefix)) > 0
 }
 
@@ -77,14 +79,15 @@ func (s *Store) ComputeDigest() uint64 {
 
 // GetCredential is service.Users.GetCredential.
 func (s *Store) GetCredential(name string) (service.Credential, bool) {
-	// Every request calls this, so it builds no key.
-	records := s.getRecords()
+	// Every request calls this, so it builds no key. It reads one catalog, because the next may have stored the initial user.
+	catalog := s.getCatalog()
+	records := catalog.Records.SelectPrefix(recordPrefix)
 	if index, found := slices.BinarySearchFunc(records, name, func(record database.Record, name string) int {
 		return strings.Compare(record.Key[len(recordPrefix):], name)
 	}); found {
 		return decodeCredential(records[index].Value), true
 	}
-	if name != api.DefaultUser || !s.NeedsInitialUser() {
+	if name != api.DefaultUser || s.initialVerifier == "" || !catalog.IsLoaded || len(records) > 0 {
 		return service.Credential{}, false
 	}
 	return service.Credential{Role: api.RoleAdmin, Verifier: s.initialVerifier}, true
@@ -93,7 +96,7 @@ func (s *Store) GetCredential(name string) (service.Credential, bool) {
 // HasStrongPassword reports whether the user's password is known to satisfy security.IsStrongPassword.
 func (s *Store) HasStrongPassword(name string) bool {
 	credential, found := s.GetCredential(name)
-	strongVerifier, _ := s.machine.Database.Catalog().Records.FindValue(strongVerifierPrefix + name)
+	strongVerifier, _ := s.getCatalog().Records.FindValue(strongVerifierPrefix + name)
 	return found && (credential.Verifier == string(strongVerifier) || credential.Verifier == s.initialVerifier && s.hasStrongInitialPassword)
 }
 
