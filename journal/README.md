@@ -352,6 +352,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [identity-8](bugs/identity-8.md) | The Go client followed a listed address into another cluster, and wrote there | closed |
 | [identity-9](bugs/identity-9.md) | `failure_tolerance` counted a full voter | closed |
 | [inherited-environment](bugs/inherited-environment.md) | local clusters wrote into another cluster's archive | closed |
+| [initial-user-race](bugs/initial-user-race.md) | a new cluster refused its initial password once | closed |
 | [inputs-1](bugs/inputs-1.md) | A rename before a table rebuild split its transaction, so a failure left the table dropped | closed |
 | [inputs-10](bugs/inputs-10.md) | `REPLACE` let a typed table generate a deleted key | closed |
 | [inputs-11](bugs/inputs-11.md) | `RENAME COLUMN` could make a view sort by one of its aliases | closed |
