@@ -57,7 +57,7 @@ wrong clock or S3, so a third model ran those on three real processes under writ
 | 3 | 3 | None | 154 | 38 | 0 |
 | 14 | 5 | From 20 s to 35 days, forward and back | 416 | 816 | 0 |
 
-The runs had 40 rollbacks of every disk, each of which the cluster refused until the newer disks returned, or a `recover` or a restore followed, and 16 of one disk. The latest state was exact in each run.
+The runs had 39 rollbacks of every disk, each of which the cluster refused until the newer disks returned, or a `recover` or a restore followed, and 16 of one disk. The latest state was exact in each run.
 Clocks that jump several times a minute show most times twice or skip them, hence the refusals; their reasons were not checked one by one. With a retention of 9 minutes, no step expired a state.
 One more run served from old images. SeaweedFS had blocked the first upload for 15 s to create a volume, so the archive was still empty, which is [core-1](../bugs/core-1.md). The later runs waited for a checkpoint.
 
