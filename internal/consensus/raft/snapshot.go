@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/consensus/membership"
+	"quorate/internal/platform/mutation"
 )
 
 // maxApplyLag is the lag at which a follower that is not gaining skips entries. It exceeds the usual
@@ -92,10 +93,19 @@ func (c *Core) decodeSnapshotView(base Base) (*membership.View, error) {
 	return view, c.config.validateAgainstView(view)
 }
 
-// CheckSnapshot returns the error that InstallSnapshot would return for base.
+// CheckSnapshot returns the error that InstallSnapshot would return for base. Unless the leader has chosen the sources, it also
+// refuses another timeline than the log's: any disk can be at the address of a voter.
 func (c *Core) CheckSnapshot(base Base) error {
-	_, err := c.decodeSnapshotView(base)
-	return err
+	view, err := c.decodeSnapshotView(base)
+	if err != nil || c.follower.snapshotNeed.MinIndex > c.log.commit || mutation.IsEnabled(mutation.RepairFromAnyTimeline) {
+		return err
+	}
+	ownView := c.log.committedView()
+	own, offered := ownView.GetTimeline(), view.GetTimeline()
+	if Index(own.StartIndex) <= base.Index && view.LacksTimeline(own) || Index(offered.StartIndex) <= c.log.commit && ownView.LacksTimeline(offered) {
+		return fmt.Errorf("%w: it comes from a diverged copy with timeline %x, and the log has timeline %x", ErrForeignSnapshot, offered.ID, own.ID)
+	}
+	return nil
 }
 
 // BeginSnapshot tells c that the snapshot being received will be at base, and returns the error that

@@ -5,7 +5,7 @@ import (
 	"quorate/internal/consensus/replica"
 )
 
-// CheckSnapshot returns the error that InstallSnapshot would return for base.
+// CheckSnapshot is raft.Core.CheckSnapshot.
 func (r *Replicator) CheckSnapshot(base raft.Base) error {
 	return readReplica(r, func(core *replica.Replica) error { return core.CheckSnapshot(base) })
 }

@@ -101,6 +101,9 @@ func (p *process) fetchSnapshot() {
 			continue
 		}
 		snapshot := source.database
+		if err := p.replica.CheckSnapshot(snapshot.base); errors.Is(err, raft.ErrForeignSnapshot) {
+			cluster.reportViolation(ViolationLostCommit, "%s: %v", p.host, err)
+		}
 		p.isFetchingSnapshot = true
 		_ = p.replica.BeginSnapshot(snapshot.base) // installSnapshot meets the same error.
 		cluster.scheduleEvent(cluster.snapshotDelay/2+cluster.drawDuration(cluster.snapshotDelay/2), p, func() {

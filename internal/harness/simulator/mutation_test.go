@@ -135,6 +135,7 @@ func TestEveryMutationIsCaught(t *testing.T) {
 		{mutation.IgnoreTimelines, "newer disk returns after a cold start from old images", ViolationLostCommit},
 		{mutation.ConfirmReadForAnyReplica, "replica outlives a cold start from old images", violationExpectation},
 		{mutation.StreamToAnyLearner, "replica outlives a cold start from old images", violationExpectation},
+		{mutation.RepairFromAnyTimeline, "abandoned disk offers a snapshot", violationExpectation},
 		{mutation.ColdStartFromOldLogs, "cold start from old logs", violationExpectation},
 		{mutation.ConfirmAgeWhileBehind, "old logs beside a learner without entries", violationExpectation},
 		{mutation.IgnoreEchoes, "restored memory beside a failed leader", ViolationLostCommit},

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 var oldImageScenarios = []scenario{
 	{"newer disk returns after a cold start from old images", 3, runReturnOfAbandonedTimeline},
 	{"replica outlives a cold start from old images", 3, runReadOnAbandonedReplica},
+	{"abandoned disk offers a snapshot", 3, runSnapshotOfAbandonedTimeline},
 	{"disk misses more cold starts than a view lists", 3, func(s *script, a, b, c *host) {
 		s.usesTimelines = true
 		s.rebootAll()
@@ -337,4 +339,26 @@ func runReadOnAbandonedReplica(s *script, a, b, c *host) {
 		s.runFor(5 * time.Millisecond)
 	}
 	s.expectTrue(requestCount > 0, "the replica to request a read")
+}
+
+func runSnapshotOfAbandonedTimeline(s *script, a, b, c *host) {
+	s.usesTimelines = true
+	images, history := []volume{a.takeImage(), b.takeImage(), c.takeImage()}, copyState(&s.checker, nil)
+	startFromImages := func(writeCount int) raft.Base {
+		for offset, member := range s.members {
+			member.cutPower()
+			member.volume = images[offset].cloneVolume()
+		}
+		s.dropPacketsInFlight()
+		s.checker = *copyState(history, nil)
+		s.restoreFullStrength()
+		for range writeCount {
+			s.commitWrites(1)
+		}
+		s.runFor(200 * time.Millisecond)
+		return c.process.database.base
+	}
+	abandoned, current := startFromImages(20), startFromImages(1)
+	s.expectTrue(errors.Is(b.process.replica.CheckSnapshot(abandoned), raft.ErrForeignSnapshot), "a refusal of the abandoned timeline")
+	s.expectTrue(b.process.replica.CheckSnapshot(current) == nil, "the current timeline to be accepted")
 }

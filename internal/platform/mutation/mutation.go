@@ -46,6 +46,7 @@ const (
 	ConfirmReadForNonVoter      Mutation = "confirm-read-for-non-voter"
 	ConfirmReadForAnyReplica    Mutation = "confirm-read-for-any-replica"
 	StreamToAnyLearner          Mutation = "stream-to-any-learner"
+	RepairFromAnyTimeline       Mutation = "repair-from-any-timeline"
 	ReadOnNonVoter              Mutation = "read-on-non-voter"
 	ReadOnLeaderBeforeApply     Mutation = "read-on-leader-before-apply"
 	ReadOnFollowerBeforeApply   Mutation = "read-on-follower-before-apply"
