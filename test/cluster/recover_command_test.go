@@ -153,6 +153,7 @@ func TestRecoveryIsRefusedWhileAQuorumMayExist(t *testing.T) {
 	t.Parallel()
 	f := startEmptyFixture(t, localcluster.Options{NodeCount: 5})
 	nodes := f.Nodes()
+	require.NoError(t, f.WaitUntilDurable(f.ctx, nodes...))
 	for _, node := range nodes[2:] { // To the others, a paused majority looks like one behind a partition.
 		require.NoError(t, node.Pause())
 	}

@@ -39,6 +39,7 @@ func TestUpdatedSchemaEqualsALoadedOne(t *testing.T) {
 	const tableCount = 5
 	run, transaction := newShop(t, "CREATE TABLE log (id integer, a integer, b integer)")
 	transaction.Rollback()
+	run.node.DisableKeepers() // New statistics between two listings would change the programs.
 	for index := range tableCount {
 		run.mustRun(nil, fmt.Sprintf("CREATE TABLE t%d (id integer PRIMARY KEY, a integer REFERENCES t0, b integer)", index))
 	}
