@@ -28,11 +28,24 @@ func (u *Usage) newWalker() Walker {
 		case *Call:
 			u.IsVolatile = u.IsVolatile || expression.Function.Volatility == builtin.Volatile
 		}
-		if source != nil && !slices.Contains(u.FreeSources, source) && !slices.Contains(u.Sources, source) {
+		if source != nil && !u.isListed(source) {
 			u.FreeSources = append(u.FreeSources, source)
 		}
 		return true
 	}}
+}
+
+// isListed searches from the end, since a reference usually follows its source closely.
+func (u *Usage) isListed(source *Source) bool {
+	if slices.Contains(u.FreeSources, source) {
+		return true
+	}
+	for _, contained := range slices.Backward(u.Sources) {
+		if contained == source {
+			return true
+		}
+	}
+	return false
 }
 
 // GetUsage returns the usage of expressions, any of which may be nil.

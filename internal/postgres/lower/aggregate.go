@@ -22,6 +22,9 @@ func renderAggregateCall(r *renderer, node *ir.Aggregate) string {
 	if hasIrregularOffset(node.Window) {
 		return renderRangeFrame(r, node)
 	}
+	if node.Window != nil && node.Filter != nil {
+		node = guardArguments(node)
+	}
 	var sql string
 	if node.Function.Native != "" {
 		sql = renderNativeAggregate(r, node)
@@ -35,6 +38,21 @@ func renderAggregateCall(r *renderer, node *ir.Aggregate) string {
 		sql += " OVER (" + renderWindow(r, node.Window) + ")"
 	}
 	return sql
+}
+
+// guardArguments takes a call with FILTER and OVER, whose arguments SQLite computes also for the rows that the filter rejects.
+func guardArguments(node *ir.Aggregate) *ir.Aggregate {
+	if ir.GetUsage(node.Filter).IsVolatile { // A second evaluation could give another result.
+		return node
+	}
+	guarded := *node
+	guarded.Arguments = slices.Clone(node.Arguments)
+	for index, argument := range node.Arguments {
+		if typed := argument.GetType(); ir.AsColumn(argument) == nil && !isBindable(argument) {
+			guarded.Arguments[index] = &ir.Case{Typed: typed, Branches: []ir.Branch{{Condition: node.Filter, Result: argument}}, Else: &ir.Const{Typed: typed}}
+		}
+	}
+	return &guarded
 }
 
 // positiveArgumentErrors holds the window functions whose last argument SQLite checks with an error of its own.

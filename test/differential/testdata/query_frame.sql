@@ -38,3 +38,9 @@ SELECT count(*) OVER (ORDER BY amount RANGE -1 PRECEDING) FROM points;
 SELECT count(*) OVER (ORDER BY ratio RANGE 'NaN' PRECEDING) FROM points;
 SELECT count(*) OVER (ORDER BY day RANGE '-1 month' PRECEDING) FROM points;
 SELECT count(*) OVER (ORDER BY day RANGE NULL PRECEDING) FROM points;
+-- An argument is computed only for the rows that FILTER accepts.
+SELECT n, sum(6 / n) FILTER (WHERE n <> 0) OVER (ORDER BY n), min(6.0 / n) FILTER (WHERE n > 0) OVER (ORDER BY n ROWS 1 PRECEDING),
+  array_agg(nullif(6 / n, 3)) FILTER (WHERE n <> 0) OVER (ORDER BY n), string_agg((6 / n)::text, ',') FILTER (WHERE n <> 0) OVER (ORDER BY n)
+FROM (VALUES (0), (2), (3), (NULL)) AS v (n) ORDER BY n;
+SELECT n, sum(6 / sum(n)) FILTER (WHERE sum(n) <> 0) OVER (ORDER BY n), jsonb_agg(ROW(n, 1)) FILTER (WHERE count(*) > 1) OVER (ORDER BY n)
+FROM (VALUES (0), (2), (2)) AS v (n) GROUP BY n ORDER BY n;

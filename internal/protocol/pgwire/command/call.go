@@ -157,7 +157,7 @@ func (p *parser) parseArgument(oid datatype.OID) Argument {
 	var err error
 	switch token := p.takeToken(); {
 	case token.Kind == syntax.KindParameter:
-		argument.ParameterNumber, err = parseParameterNumber(token)
+		argument.ParameterNumber, err = parseParameterNumber(token, false)
 	case token.IsString(), token.IsAny("TRUE", "FALSE"):
 		argument.Constant, err = datatype.DecodeValue([]byte(token.Unquote()), oid, false)
 	default:

@@ -134,7 +134,7 @@ func classifySQL(statement string) (Command, error) {
 	command.Tag, command.HasRowCount = formatTag(&summary)
 	var err error
 	if placeholder := cmp.Or(summary.UnnumberedPlaceholder, summary.HighestPlaceholder); placeholder.Kind != syntax.KindEnd {
-		command.ParameterCount, err = parseParameterNumber(placeholder)
+		command.ParameterCount, err = parseParameterNumber(placeholder, false)
 	}
 	return command, err
 }
@@ -160,7 +160,7 @@ func formatTag(summary *syntax.Summary) (tag string, hasRowCount bool) {
 	}
 }
 
-func parseParameterNumber(token syntax.Token) (int, error) {
+func parseParameterNumber(token syntax.Token, isPostgres bool) (int, error) {
 	number, err := strconv.Atoi(token.Text[1:])
 	if err != nil || token.Text[0] != '$' && token.Text[0] != '?' {
 		return 0, sqlstate.NewError(sqlstate.SyntaxError, "syntax error at or near %.64q", token.Text).
@@ -169,7 +169,7 @@ func parseParameterNumber(token syntax.Token) (int, error) {
 	if number < 1 || number > math.MaxUint16 {
 		return 0, sqlstate.NewError(sqlstate.UndefinedParameter, "parameter number %d is outside the range 1 to %d", number, math.MaxUint16)
 	}
-	if number > maxParameterCount {
+	if number > maxParameterCount && !isPostgres { // The compiler binds a whole list as one value.
 		return 0, sqlstate.NewError(sqlstate.ProgramLimitExceeded, "parameter $%d exceeds the limit of %d parameters per statement", number, maxParameterCount).
 			WithHint("Split the statement, or pass a JSON array: id IN (SELECT value FROM json_each($1)).")
 	}

@@ -114,7 +114,7 @@ func classifyPostgresSQL(statement string) (Command, error) {
 	for ; token.Kind != scan.End; token = scanner.Next() {
 		switch {
 		case token.Kind == scan.Parameter && !hasOwnParameters:
-			number, err := parseParameterNumber(syntax.Token{Text: token.Text})
+			number, err := parseParameterNumber(syntax.Token{Text: token.Text}, true)
 			if err != nil {
 				return Command{}, err
 			}
