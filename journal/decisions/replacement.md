@@ -193,6 +193,16 @@ The link was not measured. No request failed; two of the three clients had passe
 For each page, those wipes took 1.2 to 1.3 times as long as the first one above. The p99 was 25 / 31 with all voters and 33–36 / 43–45 with one missing, but 45 / 42 while a voter was down without any transfer:
 the quorum then needs the slow member. **The final pacer has no run on five healthy machines.** By its floor, a wipe of 28 s can take up to 40 s there.
 
+Build e6639813 had five consecutive wipes under the rated load, on five other machines with 26.2 GB. **One server lost 3 to 5 cores to its host, and the load did not hold** once the leader was wiped as well:
+1.2% of the requests timed out, all within 30 s, while that server, a cold voter and a saturated leader were three of the four left. The audits passed.
+
+| Wiped | Start to voter, s | Paced, s | What set the pace |
+|---|---|---|---|
+| The leader | 70 | 36 | The pacer; the machines were not sampled yet |
+| The slow server | 65 | 7 | Probably its processors |
+| A follower | 79 | 17 | Its disk: 99% busy at 50 to 90 MB/s for 25 s, after 10 GB at up to 470 MB/s |
+| The leader, twice | 54; 39 | 3; 1 | Sources without idle cores |
+
 With the sign test, 17 consecutive wipes at 25.8 GB on quiet hosts, 12 of them of the leader, took 21 to 33 s.
 
 ## Decisions
@@ -315,8 +325,16 @@ The last faults were a wipe, a partition and an old image. Its longest stall was
 | 0933be5a | `--production`, two clusters on three busy cores | After 437: a stall of 2.008 s. Its logs were not kept. The build lacked the second fix of faults-1 |
 | 091aad1d | The same | After about 470: **a leader whose verification met a damaged page reported a digest of zeros**, which looked like a divergence. Fixed |
 | e9ad9d37 | `--production` with five and with three nodes; `--max-log-mib 8` | **384 and 302 passed.** The third run had done 564 without a failure when its machine was returned |
+| 101dd435 | `--production`, two clusters on three cores, seed 4200 | **1,002 passed**, in 46 minutes; the longest stall was 1.25 s |
+| e6639813 | `--production`, five clusters on each of four machines with 8 cores | **1,024 passed**, in 6 minutes; 1.54 s |
+| The same | Six clusters on each, `--max-log-mib 8` | **612 passed** |
+| The same | Six clusters on each, `--production --nodes 3` | 202 passed on one machine. On the other, after 175: **a stall of 2.04 s** while the leader's disk was slow |
 
-Each run sends transactions to both kinds of database. The timeout of the final checks did not recur; the harness now saves its stacks in that case. The archive's verification, our guess, takes 0.6 s for 400 MB.
+In that stall the leader kept its role for the 4 s of the fault. The machine had 1.3 cores for each cluster, and one of the two followers reported 78 ms of delay for its processors, so probably neither looked
+clearly better; the logs do not show that comparison. A schedule of only `slow-disk` exceeds the limit within a minute for a known reason: after two handovers that seem futile, the third slow leader
+in a row stays for a while ([slow members](slow-members.md)). Writes then wait for a disk that takes 300 ms for each step of a checkpoint. Nothing was changed.
+
+Each run sends transactions to both kinds of database, and fails if either commits none. The timeout of the final checks did not recur; the harness now saves its stacks in that case. The archive's verification, our guess, takes 0.6 s for 400 MB.
 
 The reproducers of a slow source (2.0 s against 2.1), of repeated restarts and of a page that is damaged everywhere pass.
 
