@@ -32,3 +32,18 @@ func TestJobsThatCopyPagesWaitForDiskSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteThatAFullDiskRefusesDoesNotUndoALaterStepOfAJob(t *testing.T) {
+	node, budget := newNodeWithBudget(t, "CREATE TABLE dropped AS SELECT zeroblob(3000) AS body FROM generate_series(1, 1500)", "CREATE TABLE t (body)")
+	wait, resume := node.pauseCleanup("freeing pages")
+	node.mustExecute("DROP TABLE dropped")
+	wait()
+	budget.Reset("n1", -testReserveBytes, testReserveBytes, 0)
+	// The savepoint gives the writer a journal, whose playback is refused too.
+	requireContains(t, node.executeAtomic("SAVEPOINT s", "ROLLBACK TO s", "INSERT INTO t VALUES (zeroblob(9000))"), "disk is full")
+	budget.Reset("n1", testReserveBytes, testReserveBytes, 0)
+	resume()
+	node.waitForCleanup()
+	node.mustExecute("INSERT INTO t VALUES (1)")
+	node.requireIntegrity()
+}

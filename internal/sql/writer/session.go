@@ -133,7 +133,8 @@ func (e *executor) rollBackTransaction() {
 		isReusable = false
 		e.policy.journaledRunCount = runsAfterFailure
 	}
-	if !isReusable || s.Rollback() != nil {
+	// SQLite keeps the journal of a rollback whose writes were refused. It would apply that later, over the changes of jobs.
+	if !isReusable || s.Rollback() != nil || e.journal.Size() > 0 {
 		e.closeSession()
 	}
 	e.pages.Rollback()
