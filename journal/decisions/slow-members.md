@@ -120,12 +120,27 @@ On one machine with network namespaces and a light load, closed-loop writes retu
 to 96% after its bandwidth falls to 2 Mbit/s. No failover of five left a far leader. The falling bandwidth
 caused a transfer at 16 ms of delay. When that node was made leader again, the failure detector replaced it first.
 
-Repeated on c1660bc3, writes returned to 100% in those two tests, and again no failover of five left a far leader.
+Repeated on c1660bc3 and on d7d341f5, writes returned to 100 to 101% in those two tests, and again no failover of five left a far leader.
 
 ## What remains
 
-1. [At the rated load](../../docs/performance.md#clients-on-all-nodes), delay, loss and stops meet the ratio within 5 s. A stopped leader needs all five, down from 6, and a stopped follower 4, down from 5; each is one run, and the lasting queue and the random delay were measured together. A delayed follower took 3 s before those changes. A throwaway script routed the node's address through a delaying TUN device, dropped packets with `nft`, and sent SIGSTOP and SIGCONT. `quorate bench` has no such faults of its own.
+1. At the rated load, delay, loss and stops meet the ratio within 5 s; the next section has the runs. A stopped leader needs all five, down from 6, and a stopped follower 4, down from 5; each is one run, and the lasting queue and the random delay were measured together. A delayed follower took 3 s before those changes. A throwaway script routed the node's address through a delaying TUN device, dropped packets with `nft`, and sent SIGSTOP and SIGCONT. `quorate bench` has no such faults of its own.
 2. A shortage of processors is detected late: Linux favours a thread that has slept, and the probes are such threads.
 3. A follower whose disk only reads slowly is noticed through its applier's misses alone. The time of readers' misses includes backups and snapshots, so we left it out.
 4. A pool returns only as its connections expire, and the Go client ignores `client_share`.
 5. The simulator's seeds run without health messages, apart from one test, so that the recorded seeds keep their schedules.
+6. **A saturated leader on a slower machine can stay.** At the full size (8a5ffc26), a leader resigned for a stalled disk, and the machine with the most stolen time, about one core, took over. Beside a replacement and an expiry of 5,000 rows a second it served
+   41,000 to 49,000 of the 68,000 requests a second, and 297,000 timed out. It transferred the leadership after 47 s, and the load held again 10 s later. No answer was wrong. The probable cause is the rule that a leader at 80% of its processors or 4 MiB/s of log
+   takes its queues along; the figures of those seconds were not kept. Counting stolen time against a leader is the design to try. It needs a test that a general overload still moves nothing.
+
+## At the rated load
+
+One node was made slow on a quiet 32-core host, with 2 GB, spread clients and `--driver-timeout 1s`, without churn. Each row is one run of a development build with no failed request, and each p99 the median of its seconds.
+
+| Fault | p99 before | From 5 s after the onset | Slow seconds |
+|---|---|---|---|
+| Packets to the leader take 20 ms | 1.0 / 4.2 | 1.1 / 3.3 | 4 |
+| 2% of the packets to the leader are lost | 1.1 / 5.6 | 1.0 / 3.2 | 4 |
+| 2% of those to a follower | 1.1 / 4.2 | 1.1 / 3.1 | 4 |
+| The leader is stopped for 15 of each 20 ms | 1.0 / 3.9 | 0.9 / 2.9 | 5 |
+| A follower is | 1.0 / 4.9 | 1.1 / 4.0 | 4 |

@@ -74,9 +74,46 @@ It did not shorten the failovers. The largest remaining class was preemption, so
 
 ## Result
 
-[Performance](../../docs/performance.md#the-main-job) has the three alternating runs: a p99 of 0.84–0.94 / 3.7–4.3, against 1.26–1.47 / 4.7–4.9 for 0.5.0. They include the
+Three alternating runs of ea41e8b8 had a p99 of 0.84–0.94 / 3.7–4.3, against 1.26–1.47 / 4.7–4.9 for 0.5.0. They include the
 [spread transfer](replacement.md), and each release loaded its own data. **Part of the gain over the first table is the instrument's:** 0.5.0 also improved, from 1.4–2.9 / 5.9–10.1. Besides
 the slower deletion, the generator now populates its heap and descriptor table, and a refused dial keeps its turn. The host differed too.
+
+## Writes of 100 ms during a transfer
+
+Three runs, each the first on its host, had a write p99 of 62 to 114 ms, all of it while a voter was missing. A throwaway build summed every stage, the throttles and the block device's counters in periods of 100 ms.
+The first run on a new host showed it again:
+
+| Half a second | Mean write | Until sealed | Commit | A follower's mean sync | The writer is busy | Device writes, MB/s | Discards |
+|---|---|---|---|---|---|---|---|
+| A typical one | 1.7 | 0.5 | 1.1 | 0.5 | 34% | 130 | 59 MB/s |
+| Five during the first transfer | 69–101 | 16–22 | 53–79 | 12–35 | 27–31% | 320–450 | None |
+
+**The syncs waited behind the receiver's write-back.** The virtual device serves its requests in order, and in those seconds it wrote only about 400 MB/s. We assume that its host was still writing the 8 GB of the load.
+The receiver kept 4 MiB in the queue, which took 10 ms. A sync passes that queue two or three times: data, often the inode, and the flush. A write waits for the window's earlier batches and then its own.
+The feedback on the rate needs several seconds of samples, which is the whole transfer.
+
+Our other guesses were wrong. No image was being deleted, the file system has no journal, neither throttle was active, and the writer did not wait for pages.
+
+The variants were switched every 200 or 400 ms within one transfer:
+
+| The receiver's queue | Slow device: mean write, five periods each | Its MB/s, with about 100 of other writes | Normal device: slow writes, three runs | Its MB/s |
+|---|---|---|---|---|
+| Four writes of 1 MiB | 19–67 | 345 | 5.6%; 4.7%; 30% with 3 stolen cores | 431–464 |
+| Four of 256 KiB | | | 6.8% | 473 |
+| **One of 256 KiB** | 4–8 | 279 | 2.0%; 2.2%; 14% | 351–466 |
+| The same, with a pause as long as any step over 2 ms | 3–4 | 249 | 20% in the third | 324 |
+
+One step at a time is what a checkpoint does. On a volume with 1.5 ms of latency it would allow only 170 MB/s, by extrapolation. So it applies only beside clients, for the first 12 s, and not to an import that bypasses the kernel's cache.
+The time to voter was 3.7 s against 3.5, in one run each. The pause would halve such a volume's rate again, and is not committed. A window that adapts to the step time was not built: a noisy minimum would hold it at one step in a transfer of any size.
+
+Pausing the deletion of images made no clear difference: 2.4% and 1.4% of the writes during a transfer were slow, against 4.7% and 2.2%, and the first of those two had a collection on the leader.
+
+The trace showed two more faults:
+
+| Fault | Change | Its own gain |
+|---|---|---|
+| The log's scrub evicted the whole active segment from the kernel's cache. Each append to a further page then read it from the device first | It evicts only the written part | 4,937 device reads on the commit path in a run of 25 s, and then none. No test asserts it, because the kernel may evict a page at any time |
+| After each of five failovers, the new leader pre-executed every write for a second. Its first window had the device reads of its whole time as a follower | A window longer than a second counts only by the time of its reads | FAILOVERGAIN |
 
 ## What stands in the way
 
