@@ -70,7 +70,7 @@ func renderNode(r *renderer, expression ir.Expr) string {
 		if node.Operator == ir.Not {
 			return "(NOT " + renderExpr(r, node.Operands[0]) + ")"
 		}
-		return joinBalanced(renderList(r, node.Operands), string(node.Operator))
+		return renderJunction(r, node)
 	case *ir.Test:
 		return "(" + renderExpr(r, node.Operand) + " " + predicateTexts[node.Predicate] + ")"
 	case *ir.Distinct:

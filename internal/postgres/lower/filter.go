@@ -13,10 +13,12 @@ import (
 // maxInlineCount is the length above which a list of constants and parameters is bound as one value.
 const maxInlineCount = 16
 
+// maxGuardedTermCount bounds the conditions that are repeated to protect one that can fail.
+const maxGuardedTermCount = 32
+
 // renderFilter returns the conjunction of terms, or "" if there are none. SQLite tests the terms in an order of its
 // own, so one that can fail is placed under the others on its sources, which may be meant to protect it.
 func renderFilter(r *renderer, terms []ir.Expr) string {
-	const maxGuardedTermCount = 32
 	if len(terms) == 0 {
 		return ""
 	}
@@ -48,6 +50,34 @@ func renderFilter(r *renderer, terms []ir.Expr) string {
 		}
 	}
 	return joinBalanced(guarded, "AND")
+}
+
+// renderJunction returns the value of an AND or an OR. SQLite computes all operands of one, so an operand that can fail
+// is placed under the earlier ones, which may be meant to protect it.
+func renderJunction(r *renderer, node *ir.Logical) string {
+	texts, decisive := renderList(r, node.Operands), formatBoolean(node.Operator == ir.Or)
+	sql, last := joinBalanced(texts, string(node.Operator)), len(texts)-1
+	for last > 0 && !ir.Contains(node.Operands[last], canFail) {
+		last--
+	}
+	guards := ""
+	for index, operand := range node.Operands[:min(last, maxGuardedTermCount)] {
+		if usage := ir.GetUsage(operand); !usage.IsVolatile && usage.Sources == nil && !hasGuardedJunction(operand) {
+			guards += " WHEN " + texts[index] + " = " + decisive + " THEN " + decisive
+		}
+	}
+	if guards == "" {
+		return sql
+	}
+	return "CASE" + guards + " ELSE " + sql + " END"
+}
+
+// hasGuardedJunction reports whether the SQL of expression may already repeat operands. Repeating it would be exponential.
+func hasGuardedJunction(expression ir.Expr) bool {
+	return ir.Contains(expression, canFail) && ir.Contains(expression, func(operand ir.Expr) bool {
+		logical, isLogical := operand.(*ir.Logical)
+		return isLogical && logical.Operator != ir.Not
+	})
 }
 
 // partialFunctions are those that applications protect with another condition.

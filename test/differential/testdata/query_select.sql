@@ -145,3 +145,10 @@ SELECT r.id, s.id FROM readings r, LATERAL (SELECT DISTINCT ON (sensor) id FROM 
 -- Only ORDER BY postpones a set-returning function until after DISTINCT ON.
 SELECT DISTINCT ON (n) n, generate_series(1, 3) > 0 FROM (VALUES (1), (1), (2)) AS v (n);
 SELECT DISTINCT ON (n) n, generate_series(1, 3) > 0 FROM (VALUES (1), (1), (2)) AS v (n) ORDER BY n;
+-- An earlier operand of AND and OR protects a later one, also outside of WHERE.
+CREATE TABLE protected (divisor integer, digits text, is_large boolean GENERATED ALWAYS AS (divisor <> 0 AND 6 / divisor > 2) STORED);
+CREATE INDEX ON protected ((divisor = 0 OR 6 / divisor > 2));
+INSERT INTO protected VALUES (0, 'x'), (2, '12'), (3, '7'), (NULL, NULL), (NULL, '0'), (0, NULL);
+SELECT *, divisor = 0 OR 6 / divisor > 2, digits <> 'x' AND digits::integer <> 0 AND 24 / digits::integer > divisor FROM protected;
+SELECT digits, sum(divisor) <> 0 AND 6 / sum(divisor) > 2, bool_or(NOT (divisor = 0 OR 6 / divisor > 2)) FROM protected GROUP BY digits;
+SELECT count(*) FROM protected WHERE (divisor = 0 OR 6 / divisor > 2) = true;
