@@ -65,6 +65,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [idempotency-retention](decisions/idempotency-retention.md) | Retaining idempotency keys for 15 minutes | current |
 | [idempotency](decisions/idempotency.md) | Idempotency keys | current |
 | [identity](decisions/identity.md) | Identity: how a node proves that it lost nothing | current |
+| [interactive-tail](decisions/interactive-tail.md) | The tail of the main job with interactive transactions | current |
 | [interactive-transactions](decisions/interactive-transactions.md) | Interactive transactions | current |
 | [job-review](decisions/job-review.md) | Review of jobs and restored files | review of an earlier release |
 | [json-decoder](decisions/json-decoder.md) | One JSON decoder | current |
@@ -176,6 +177,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | Entry | Subject | Status |
 |---|---|---|
 | [abandoned-replica](bugs/abandoned-replica.md) | a replica answered a read from a history that the voters had abandoned | closed |
+| [abandoned-snapshot](bugs/abandoned-snapshot.md) | a voter repaired its database from a diverged disk | closed |
 | [archive-recover-gap](bugs/archive-recover-gap.md) | `quorate recover` during an outage of the archive leaves a gap | closed |
 | [archive-times](bugs/archive-times.md) | three times in a history's head were wrong | closed |
 | [archive11-1](bugs/archive11-1.md) | `restore --previous-archive-url` uses the outdated archive | closed |
@@ -200,6 +202,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [bulk-5](bugs/bulk-5.md) | an index build on a heavily updated column did not finish under churn | closed |
 | [bulk-6](bugs/bulk-6.md) | the expiry fell behind on a saturated leader | closed |
 | [bulk-7](bugs/bulk-7.md) | a long write waited for transactions on unrelated tables | closed |
+| [bulk-8](bugs/bulk-8.md) | a write that a full disk refused could damage the database | closed |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
