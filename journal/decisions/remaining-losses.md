@@ -45,15 +45,16 @@ A model that had written none of them checked each against its requirement, and 
 | Two clusters after "Every disk lost" | The replaced one accepted no write in 180 s |
 | 150 of the 152 cases of release 0.4.0; two need npm | 142 pass |
 
-The other eight show no bug of the product. Each was run again at d7d341f5, as it is and with the change in the last column.
+The other eight show no bug of the product. Each was run again at d7d341f5 or later, as it is and with the change in the last column.
 
 | Case | Why it does not pass | It passes |
 |---|---|---|
 | [inputs-12](../bugs/inputs-12.md) | The fix refuses its first insert | With the index that the error recommends: one row remains |
 | [inputs-18](../bugs/inputs-18.md) | The batched statement now waits for the row lock, whose holder waits for that statement | With the statement on another thread: both updates take effect |
 | [jobs-4](../bugs/jobs-4.md) | Its last case has the manual's former recipe, whose trigger deletes a parent under `ON DELETE CASCADE` | As its control. A test runs the present recipe |
-| [jobs-11](../bugs/jobs-11.md) | The batched statement reads only its range of ten keys, and ends before it is listed | With a condition that needs a scan |
+| [jobs-11](../bugs/jobs-11.md) | The batched statement reads only its range of ten keys, and can end before it is listed | With a condition that needs a scan |
 | [operations-8](../bugs/operations-8.md) | It follows the runbook's former steps | As its control, which has the present ones |
+| [operations-4](../bugs/operations-4.md), since the audit | It changes one byte of an archived object, which the parity now repairs | With 2 MiB of changed bytes |
 | [storage-4](../bugs/storage-4.md) | 800,000 changed rows now fit into memory | With twice as many |
 | [suspects-4](../bugs/suspects-4.md) | The long write no longer locks its table | If it reads `sqlite_sequence`, so that it does |
 | [suspects-5](../bugs/suspects-5.md) | `--bootstrap-expect` on loopback addresses stays allowed: [core-4](../bugs/core-4.md), a known issue | As its control, without the flag |
@@ -66,7 +67,8 @@ memory, so only the scripts test that detection.
 ## Review before the release
 
 A model read the changes since 0.5.0 in snapshot transfer, restore, replicas, the change feed and the upgrade, and tried each suspicion on real processes. Each bug lay where a rule met a path
-that its tests did not take: [timed-key-archive](../bugs/timed-key-archive.md), [abandoned-replica](../bugs/abandoned-replica.md) and [feed-timelines](../bugs/feed-timelines.md). It found none in snapshot transfer.
+that its tests did not take: [timed-key-archive](../bugs/timed-key-archive.md), [abandoned-replica](../bugs/abandoned-replica.md), [abandoned-snapshot](../bugs/abandoned-snapshot.md) and [feed-timelines](../bugs/feed-timelines.md).
+Three of them needed a disk that had outlived a rollback, which no random seed of the simulator has. That is the place to search next.
 
 | Random runs on real processes | Checked | Result |
 |---|---|---|
