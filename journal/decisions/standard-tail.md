@@ -113,7 +113,7 @@ The trace showed two more faults:
 | Fault | Change | Its own gain |
 |---|---|---|
 | The log's scrub evicted the whole active segment from the kernel's cache. Each append to a further page then read it from the device first | It evicts only the written part | 4,937 device reads on the commit path in a run of 25 s, and then none. No test asserts it, because the kernel may evict a page at any time |
-| After each of five failovers, the new leader pre-executed every write for a second. Its first window had the device reads of its whole time as a follower | A window longer than a second counts only by the time of its reads | Not measured alone: the host of that run withheld 12 to 16 cores. With the probes, 16 to 28% of the writes in a new leader's second half second were slow |
+| After each of five failovers, the new leader pre-executed every write for a second. Its first window had the device reads of its whole time as a follower | A window longer than a second counts only by the time of its reads | Not measured alone: the host of that run withheld 12 to 16 cores. With the probes and a starting transfer, 17 to 28% of the writes in a new leader's second half second were slow |
 
 ## What stands in the way
 
