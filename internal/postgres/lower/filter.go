@@ -49,7 +49,25 @@ func renderFilter(r *renderer, terms []ir.Expr) string {
 			guarded[index] = "CASE WHEN " + joinBalanced(guards, "AND") + " THEN " + texts[index] + " END"
 		}
 	}
-	return joinBalanced(guarded, "AND")
+	if slices.Equal(guarded, texts) {
+		return joinBalanced(texts, "AND")
+	}
+	// SQLite replaces a column that equals a constant, also in a guard. So such a term must be tested first itself.
+	var first, later []string
+	for index, term := range terms {
+		if fixesColumn(term) {
+			first = append(first, guarded[index])
+		} else {
+			later = append(later, guarded[index])
+		}
+	}
+	return joinBalanced(append(first, later...), "AND")
+}
+
+func fixesColumn(term ir.Expr) bool {
+	call, isCall := term.(*ir.Call)
+	return isCall && call.Function.Native == "=" && (ir.AsColumn(call.Arguments[0]) != nil && isBindable(call.Arguments[1]) ||
+		ir.AsColumn(call.Arguments[1]) != nil && isBindable(call.Arguments[0]))
 }
 
 // renderJunction returns the value of an AND or an OR. SQLite computes all operands of one, so an operand that can fail

@@ -152,3 +152,4 @@ INSERT INTO protected VALUES (0, 'x'), (2, '12'), (3, '7'), (NULL, NULL), (NULL,
 SELECT *, divisor = 0 OR 6 / divisor > 2, digits <> 'x' AND digits::integer <> 0 AND 24 / digits::integer > divisor FROM protected;
 SELECT digits, sum(divisor) <> 0 AND 6 / sum(divisor) > 2, bool_or(NOT (divisor = 0 OR 6 / divisor > 2)) FROM protected GROUP BY digits;
 SELECT count(*) FROM protected WHERE (divisor = 0 OR 6 / divisor > 2) = true;
+SELECT digits FROM protected WHERE digits::integer > 8 AND divisor = 2;
