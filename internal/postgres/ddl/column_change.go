@@ -102,12 +102,18 @@ func convertColumn(c *change, table *catalog.Relation, column *catalog.Column, d
 	}
 }
 
+// wasGenerated reports whether a column was generated before the statement, which may have dropped its expression.
+func wasGenerated(c *change, table *catalog.Relation, number int) bool {
+	former := c.before.FindRelationByOID(table.OID)
+	return former != nil && number <= len(former.Columns) && former.GetColumn(number).Generated != nil
+}
+
 // analyzeConversion returns the new value of column. isUnchanged says that it is only the column, cast to the new type.
 func analyzeConversion(c *change, table *catalog.Relation, column *catalog.Column, using *ast.Node, to ir.Typed) (_ ir.Expr, isUnchanged bool) {
 	node := using
 	if using == nil {
 		node = checkResult(analyze.ParseExpression(types.QuoteIdentifier(column.Name)))
-	} else if column.Generated != nil {
+	} else if column.Generated != nil || wasGenerated(c, table, column.Number) {
 		fail(sqlstate.InvalidColumnDefinition, "cannot specify USING when altering type of generated column")
 	}
 	value := c.analyzeExpression(table, node, clauseTransform)
