@@ -139,4 +139,18 @@ func TestViewChecker(t *testing.T) {
 	expectVerdict(t, "member serves", CheckServingProcess(previous, previous, newStatus(original)), "")
 	expectVerdict(t, "replaced meanwhile", CheckServingProcess(previous, next, newStatus(original)), "")
 	expectVerdict(t, "superseded process serves", CheckServingProcess(next, next, newStatus(original)), "served a read")
+
+	standIn := newStatus(api.Member{NodeID: "n1", Incarnation: "b", Role: api.MemberVoter})
+	standIn.ClusterID, standIn.CommitIndex = previous.ClusterID, previous.Index
+	expectVerdict(t, "voter of an uncommitted view", CheckServingProcess(previous, previous, standIn), "")
+	for name, change := range map[string]func(*api.Status){
+		"voter of an earlier view": func(status *api.Status) { status.CommitIndex-- },
+		"voter of another leader":  func(status *api.Status) { status.Leader = "n2" },
+		"voter of another cluster": func(status *api.Status) { status.ClusterID = "d" },
+		"process without a row":    func(status *api.Status) { status.Members = nil },
+	} {
+		status := standIn
+		change(&status)
+		expectVerdict(t, name, CheckServingProcess(previous, previous, status), "served a read")
+	}
 }

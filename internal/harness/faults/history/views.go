@@ -32,11 +32,12 @@ func CheckView(previous, current api.Members) error {
 
 // CheckServingProcess checks a process that answered a read between the samples before and after.
 // status is its own, taken after the read. A learner row there excuses it, because a view takes effect
-// before it commits.
+// before it commits. So does a voter row from a view that the same leader has appended since after, as in a cold start.
 func CheckServingProcess(before, after api.Members, status api.Status) error {
 	isListed := slices.ContainsFunc(after.Members, func(member api.Member) bool { return member.Incarnation == status.Incarnation })
+	hasLaterView := status.ClusterID == after.ClusterID && status.Leader == after.Leader && status.CommitIndex >= after.Index
 	isJoining := slices.ContainsFunc(status.Members, func(member api.MemberStatus) bool {
-		return member.Incarnation == status.Incarnation && member.Role == api.MemberLearner
+		return member.Incarnation == status.Incarnation && (member.Role == api.MemberLearner || hasLaterView)
 	})
 	if before.Index == after.Index && !isListed && !isJoining {
 		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list",
