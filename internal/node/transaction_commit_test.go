@@ -29,7 +29,9 @@ func (c commitInterceptor) Begin(ctx context.Context, options service.Transactio
 }
 
 func (t interceptedTransaction) Commit(ctx context.Context, idempotencyKey string) error {
-	t.intercept(func() error { return t.LoggedTransaction.Commit(context.WithoutCancel(ctx), idempotencyKey) })
+	// The commit may outlast this call, and the worker reuses its client for the next.
+	ctx = service.WithClient(context.WithoutCancel(ctx), new(service.GetClient(ctx)))
+	t.intercept(func() error { return t.LoggedTransaction.Commit(ctx, idempotencyKey) })
 	return errLostResponse
 }
 

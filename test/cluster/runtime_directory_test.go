@@ -39,6 +39,7 @@ func TestWipedClusterBootstrapsOnlyOnRequest(t *testing.T) {
 	// The second round shows that a flag that is left set does not cover the next loss.
 	for range 2 {
 		clusterID := f.getStatus(nodes[0]).ClusterID
+		require.NoError(t, f.WaitUntilDurable(f.ctx, nodes[0])) // Its runtime directory learns of a cluster from its log.
 		f.KillNodes()
 		for _, node := range nodes {
 			require.NoError(t, node.Wipe())
