@@ -39,6 +39,12 @@ The setup of a suite mattered more than its tests: one refused statement in a sc
 The selection missed a fault that most Rails applications would meet: a case-insensitive uniqueness validation casts an `ARRAY` to `oidvector`. Only the tests of
 the adapter showed it.
 
+## Tests that nothing was tuned on
+
+31 further test modules of Django ran 2,651 tests, of which 12 failed: 8 read `pg_cursors`, and 4 lack a Python package. 33 further files of ActiveRecord ran 2,214, of which 9 failed.
+Four of those are Quorate's: `pg_cancel_backend`, two that verify fixtures by writing to `pg_constraint`, and a statement of 65,535 parameters. The protocol applied SQLite's limit of 32,766
+to that, which is fixed. The other five fail in Ruby before or apart from a statement. These runs had no comparison with PostgreSQL.
+
 ## Moving a database
 
 All six steps of [the manual](../../docs/postgres-migration.md) ran against three nodes with TLS and passwords. The source had seven roles, default privileges, a partitioned audit table

@@ -98,6 +98,11 @@ over 6 s. They now have limits or linear code. **[30,000 terms with constants](.
 Seed 11900 left other rows, and both results were valid: two unordered source rows of `ON CONFLICT DO NOTHING` had the same key. The generator now
 avoids that. An earlier run, from seed 10000, found the silent difference of the conditional upsert.
 
+Longer runs of the two generators that had had few seeds found more: two of 190 of `GeneratedReports` that a window's `FILTER` did not protect its argument, and one of 300 of
+`SchemaChanges` an accepted `USING`. The first led to a search for guards that applications rely on, although PostgreSQL promises no order. Two more failed where it does not:
+`b <> 0 AND a / b > 1` as a value, since SQLite stops early only in conditions, and `ref::integer = 2 AND kind = 'n'`, since it propagates the constant into the guard. The generator of
+expressions tolerates such errors as depending on the order of evaluation, so it had hidden them. Moving all guarded terms to the end was rejected: one can itself protect a later term.
+
 PostgreSQL 18.6 itself failed three times, so the generators avoid or tolerate these: it crashes on `old` or `new` in the test of an `= ANY` subquery in
 `RETURNING`; it reports 21000 for `SELECT max(key) ... WITH TIES`; and it folds `'empty'::int4range @> x` to false where `x` is null.
 
