@@ -16,6 +16,7 @@ import (
 	"quorate/internal/sql/sqlstate"
 	"quorate/internal/sql/syntax"
 	"quorate/internal/sql/writer"
+	"quorate/internal/storage/diskspace"
 )
 
 // The pauseRecord has a key of its own. A leader of release 0.5.0 ignores it, and so resumes the statement.
@@ -109,13 +110,25 @@ func (r *batchedRun) runToEnd() (writer.Result, error) {
 	if commitError != nil && !errors.Is(context.Cause(r.epoch.Context), writer.ErrRestored) {
 		commitError = newContinuingError(r.id, errLeaderChanged)
 	}
+	if commitError == nil && runError == nil && r.record.isRefusal(result) {
+		return writer.Result{}, result.Failure
+	}
 	return writer.Result{Index: report.Index, Records: result.Records}, cmp.Or(commitError, runError)
+}
+
+// isRefusal reports whether a full disk has kept the statement from changing any row. As for any write, that is not the
+// result of its idempotency key, so a retry may succeed.
+func (r *batchedRecord) isRefusal(result writer.Outcome) bool {
+	return r.changedRowCount == 0 && result.Failure != nil && diskspace.IsFullError(result.Failure)
 }
 
 // endBatchedStatement replaces the records of the statement by its result.
 func endBatchedStatement(head *writer.Head, id string, record *batchedRecord, result writer.Outcome) error {
 	if err := setBatchedRecords(head, removeOrphanedRecords(head.JobRecords().WithValue(batchedKeyPrefix+id, nil))); err != nil {
 		return err
+	}
+	if record.isRefusal(result) {
+		return nil
 	}
 	command := writer.Command{Request: record.request}
 	command.Request.SchemaVersion, command.Request.RetrySinceIndex = 0, 0 // They were checked at the start.

@@ -47,3 +47,14 @@ func TestWriteThatAFullDiskRefusesDoesNotUndoALaterStepOfAJob(t *testing.T) {
 	node.mustExecute("INSERT INTO t VALUES (1)")
 	node.requireIntegrity()
 }
+
+func TestBatchedStatementThatAFullDiskRefusesCanBeRepeatedUnderItsKey(t *testing.T) {
+	node, budget := newNodeWithBudget(t, "CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 100)")
+	request := newBatchedRequest("UPDATE t SET n = n + 1")
+	request.IdempotencyKey = "increment"
+	budget.Reset("n1", -testReserveBytes, testReserveBytes, 0)
+	requireContains(t, node.executeRequest(request), "disk is full")
+	budget.Reset("n1", testReserveBytes, testReserveBytes, 0)
+	requireContains(t, node.executeRequest(request), "changed 100")
+	requireEqual(t, node.querySQL("SELECT sum(n) FROM t"), "200")
+}
