@@ -88,7 +88,9 @@ A leader that was killed in the middle cost 3 s, and the restore finished on its
 2. An upload, and a stream to each follower, on several connections.
 3. A restore from the archive that streams while it rebuilds the state. That takes a fifth of its time.
 
+None of these is a small change, and the first needs a new rule for replication, so release 0.6.0 has none of them.
+
 Of a foreign file, one table is still checked on one thread. Through a follower, the steps are still JSON.
 
-The run of 128 s forced the bundles on; the rule of 80% has not been timed. The test clusters have loopback addresses, so only unit tests cover the bundles and the compressed upload there.
+The run of 128 s forced the bundles on; the rule of 80% has not been timed. `TestBundledEntriesReachFollowersRestartsAndTheArchive` covers the bundles in a cluster. The test clusters have loopback addresses, so only unit tests cover the compressed upload.
 Both were tried on real processes with other addresses, with killed leaders, the archive and the change feed.
