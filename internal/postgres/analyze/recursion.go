@@ -50,10 +50,11 @@ func (entry *commonTableEntry) checkRecursion(node *ast.SelectStmt, union *ir.Qu
 		fail(sqlstate.InvalidRecursion, `recursive reference to query "%s" must not appear more than once`, name)
 	}
 	ir.Walker{EntersSubqueries: true, VisitExpr: func(expression ir.Expr) bool {
-		if subquery, isSubquery := expression.(*ir.Subquery); isSubquery && contains(subquery.Source.Query) {
+		isSubquery := ir.IsSubquery(expression)
+		if isSubquery && slices.Contains(ir.GetUsage(expression).Sources, reference) {
 			failWithin("a subquery")
 		}
-		return true
+		return !isSubquery // Nothing inside one concerns the reference.
 	}, VisitQuery: func(q *ir.Query) {
 		if operation := q.SetOperation; operation != nil && operation.Operator != ir.Union &&
 			(operation.IsAll && contains(q) || operation.Operator == ir.Except && contains(operation.Right)) {
