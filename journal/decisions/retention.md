@@ -63,7 +63,23 @@ Shorter steps, in the least disturbed run on a busy host, with 4 s for each case
 | 250 µs | 3 | 24,500 | 4.1 |
 | 250 µs | 6 | 37,700 | 4.5 |
 
-The last row was adopted, with eight uncommitted steps. That combination has not been measured.
+The last row was adopted, with eight uncommitted steps. Build 4e58d011 has those and the merge in place. It ran on a 32-core virtual machine with 7 million rows, three times for 5 s, with up to 1.9 stolen cores:
+
+| Method | Deleted rows/s | Inserts' p99, ms |
+|---|---|---|
+| Retention with a backlog | 34,800, 25,500, 38,700 | 6.6, 253, 3.9 |
+| One batched statement | 35,900, 31,700, 36,000 | 3.8, 9.1, 3.7 |
+| `DELETE` of 100 rows in a loop | 31,800, 28,300, 31,100 | 5.2, 6.0, 5.7 |
+| The same with 300 rows | 38,300, 43,000, 42,200 | 227, 9.2, 10.6 |
+| The same with 1,000 rows | 12,800, 12,300, 13,600 | 12.5, 11.3, 10.2 |
+| The same with 10,000 rows | 10,500, 11,200, 11,300 | 13.7, 9.0, 12.1 |
+| The same with 100,000 rows | 13,900, 16,900, 17,100 | 93, 6.7, 4.6 |
+
+No method met both parts of the target. The runs without deletions had a p99 of 634, 220 and 99 ms, each from one stall. They followed the load or a delete of 100,000 rows, so a checkpoint on that
+machine's disk is a guess; it was not investigated. Against 3.4 ms, a retention and a batched statement hold the p99 in their undisturbed runs, at 90 to 97% of the rate.
+
+Chunks of up to 300 rows stay on the writer, where the loop takes nearly all of its time and each insert waits for one chunk. From 1,000 rows on they are jobs, at a third of the rate. The first table's 50,000 rows/s
+for chunks of 100,000 were on 2 million rows, where more deleted rows share a page of an index. A large chunk cannot meet both parts ([the limit](row-merge.md#the-limit)).
 
 A deleted row takes the writer about 10 µs, and 16 µs in a PostgreSQL database. In the first table, a chunk of 1,000 rows therefore stayed on the writer, and one of 10,000 became a long write.
 
