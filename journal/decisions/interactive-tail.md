@@ -29,7 +29,7 @@ A variant has about 7 s of a run, so one replacement can decide its figure; one 
 | Those, and a full host shrinks the pools but keeps polling | 3 | 2.1–3.1 / 14–25 | 61–91 / 75–104 |
 | The same, without yields between tasks | 3 | 2.7–3.3 / 14–28 | 29–91 / 59–101 |
 
-**The cause is the rule for a full host.** This load leaves about 23% of the host idle without polling and 12% with it, so it crossed both limits of that rule about once a second.
+**The cause is the rule for a full host.** This load leaves about 23% of the host idle without polling and 12% with it, so it kept crossing both limits of that rule.
 Constant polling halves the read tail here, and doubles the tail of the peak, which fills the host without polling. The mutexes lower the median write by 0.1 to 0.9 ms and not the tail, and are not committed.
 
 The two loads differ in how soon the host has room again. So if polling resumes within a second of a stop, it now continues for 15 s. Three alternating runs of 36 s, with no stolen time and no failed request:
@@ -52,7 +52,7 @@ Each pair is better, but the ranges overlap, and the gain is less than that of c
 | Of that, until the writer has sealed it; until it has committed | | 0.38; 1.0 | 3.7; 2.4 |
 | The whole write | | 5.4 | 15.4 |
 
-No part dominates: a write crosses about 30 queues, and each has a tail on a host this full. The next steps are a generator on another machine, which frees six threads, and a disk for each node.
+No part dominates: a write crosses an estimated 30 queues, and each has a tail on a host this full. The next steps are a generator on another machine, which frees six threads, and a disk for each node.
 The leader also allocates about 10 KB for a transaction; the share of that in the tail is unknown.
 
 ## The timeouts of noisy runs
