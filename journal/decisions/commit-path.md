@@ -54,6 +54,39 @@ were not traced.
 | Replication, of which the disk takes 0.43 | 1.4 | 1.3 |
 | The rest: 27 round trips, and the queue for a thread | About 19 | About 17 |
 
+## Release 0.6.0 against PostgreSQL 18
+
+Three alternating rounds of f294b518 and PostgreSQL 18.6 on a quiet 32-thread AMD EPYC virtual machine. The three nodes of each system shared 12 threads, and the driver had 16. Both committed on a majority, at read committed in a
+PostgreSQL database, without a retry. Runs lasted 4.3 s, and 5.1 to 8.5 s for `orders`, with at most 0.1 stolen cores. The invariants of `orders` and `queue` held. Unlike in the next section, `read-then-insert` ran beside 5,000 updates a second of the
+rows that it reads, and `report-then-write` beside 2,000 other writes.
+
+| Per s, and connections | Quorate | PostgreSQL | Median ratio | Target |
+|---|---|---|---|---|
+| `orders`, 64 | 3,173; 3,178; 3,221 | 3,341; 3,493; 3,467 | 0.93 | |
+| `orders`, 192 | 4,040; 4,089; 4,035 | 3,602; 3,770; 3,656 | **1.10** | 3 |
+| The same with all columns | 3,959; 4,092; 4,058 | 3,506; 3,605; 3,422 | **1.14** | 3 |
+| `read-then-insert`, 32 | 4,292; 4,244; 4,263 | 4,175; 4,284; 4,252 | 1.00 | |
+| `read-then-insert`, 256 | 27,377; 28,375; 28,501 | 18,300; 18,636; 19,021 | 1.50 | 1 |
+| The updates beside it | 4,960; 5,009; 5,031 | 1,708; 1,803; 1,777 | | |
+| `queue`, 32 | 2,380; 2,369; 2,434 | 2,211; 2,223; 2,252 | 1.08 | 1 |
+| `queue`, 128 | 10,339; 10,293; 10,325 | 1,621; 1,733; 1,771 | 4.6, against PostgreSQL's 32 | 1 |
+| `report-then-write`, 12 | 3,017; 3,263; 3,095 | 3,128; 3,087; 3,196 | 0.97 | |
+| `report-then-write`, 32 | 4,444; 4,709; 4,194 | 4,173; 4,203; 4,645 | 1.06 | 1 |
+
+PostgreSQL's best count for `queue` may lie between the two. Both systems use 11 of the 12 threads for `orders`, so [the limit](#why-three-times-is-out-of-reach) is unchanged.
+
+A burst of 30,000 `orders` a second for 5.1 s on 2,000 connections, which is 7.4 times the peak and less than the target's ten, had a goodput of 3,960, 4,340 and 3,640. That is 90 to 106% of the peak, and there was no election.
+The backlog ended **2.0 to 2.3 s** after the burst, interpolated from intervals of 0.85 s, against a target of 2. The driver keeps an arrival for 1 s, and the 2,000 transactions that then have connections take another 0.5 s or more at the peak's rate.
+
+The same rounds ran `quorate bench --rate 0` on five nodes and all 32 threads, for 5.1 s on 0.4 GB. Every audit passed, PostgreSQL's too, and no request failed.
+
+| Thousands per s, at the best count | PostgreSQL, of 32, 64 and 256 connections | Database `quorate`, of 512 and 2,000 | PostgreSQL database | Median ratios | Target |
+|---|---|---|---|---|---|
+| The freight mix | 73.5; 80.4; 78.1 | 276; 316; 300 | 278; 273; 292 | **3.8**; **3.7** | 6 |
+| Skewed writes | 10.8; 11.8; 12.0 | 59.2; 69.4; 69.9 | 47.9; 54.2; 53.5 | **5.8**; **4.4** | 7 |
+
+Quorate was best at its highest count in every round, and these runs were not profiled. [The writer](writer-throughput.md) and [a PostgreSQL database's extra work](postgres-catalog.md) have earlier profiles.
+
 ## Read committed against PostgreSQL 18
 
 Three nodes of each system shared 12 threads of a 32-thread AMD EPYC virtual machine, and the driver had 16. Both committed on a majority, in a PostgreSQL database, and neither retried.
@@ -99,14 +132,8 @@ In that layout, work that moves to the followers is a gain.
 
 ## The standard job with interactive transactions
 
-One run of 54 s with five nodes and the generator on the same 32 threads, 5 million shipments, 68,000 requests per s, clients spread and three replacements had
-a p99 of **2.75 ms for reads and 16.0 ms for writes**, against a target of 2 and 12. Nothing failed or conflicted. The machine used 23.7 of its threads.
-
-A write's median is 4.9 ms: three forwarded statements of 0.3 ms, a forwarded commit of 1.6 ms, and the client's round trips. At p99 the statements take 1.5 ms each and the commit 7.5 ms,
-of which 3.9 ms are on the leader. A read that takes 0.1 ms waits 1.4 ms for its confirmation. The likely cause of the tail is the wait for a thread at each hop; it was not traced.
-
-The only later run, of 36 s, **was overloaded, with a p99 of 479 and 582 ms**; every check passed. PostgreSQL's `orders` had 54% of its earlier rate on that host, so a load of 23.7 threads probably did not fit.
-In three noisy pairs of closed loops on four shared cores, the later build was no slower than the earlier one. In both, up to 0.1% of the requests timed out; the cause was not traced.
+It misses its target of 2 / 12 ms; [interactive-tail.md](interactive-tail.md) has the figures and causes. The best run of any build had 2.75 / 16.0, in 54 s on 23.7 of the 32 threads.
+On a host where PostgreSQL's `orders` had 54% of its earlier rate, one run of 36 s **was overloaded, with a p99 of 479 and 582 ms**; every check passed.
 
 ## Validating a read
 
@@ -129,10 +156,10 @@ so a burst opens none, and a schema change reaches few.
 time, and reading pages into an emptied cache 7%. On four shared cores it had seemed a gain of 10%, which the quiet host did
 not confirm; the two builds differ in more than this, so the attribution rests on the profile.
 
-So a serializable transaction now keeps its connection from its fourth statement on, while fewer than 8 for each processor do and
-the schema has at most 128 tables. The tables above precede that. In four alternating runs, `orders` went from 2,620 (2,445 to 2,725)
-to 2,755 (2,594 to 2,906) at 64 connections, and from 2,900 to 3,200 at 256. That is less than the profile promised, and
-about 10% against 0.5.0 remained unexplained. The latest comparison, above, shows 4%.
+We then let a serializable transaction keep its connection from its fourth statement on. In four alternating runs, `orders` went from 2,620 (2,445 to 2,725)
+to 2,755 (2,594 to 2,906) at 64 connections, and from 2,900 to 3,200 at 256. **That gain was noise: the rule never took effect**, because a successful statement returned its connection
+before the rule was consulted (80c10aef). With that corrected and the rule applied from the second statement on, the freight transactions ran at 5,015 a second against 5,428, in one run on four shared cores that switched every 1.1 s.
+The rule is removed. It was not tried again on `orders`.
 
 ## Admission
 
@@ -182,5 +209,16 @@ the database `quorate` still cause a complete load. Loading tables on demand was
 
 The last row is of a later build; the build before write sets had 78% and 61% on the same busy machine. A large schema now caches a statement at its first use,
 which in one run raised the first 24 s from 49% to 67% for updates, and from 49% to 56% for transactions.
-The target of 90% is missed. The likely cause is that 4,000 texts compete for the processor's caches and are compiled by each connection, and a schema change still
-empties each connection's statements and layouts.
+
+We blamed the processor's caches for the rest. **That guess was mostly wrong.** A profile after 40 s still had 15% in compilation, and a log of each load of the schema showed two other causes:
+
+- **The [planner's statistics](postgres-statistics.md) changed the schema every 5 s**, for 32 tables at a time, so for five minutes. Each round emptied every connection's statements. A round now takes 256 tables, and the rounds end after 40 s.
+- The driver prepares each text on each connection at its first use, which is an extra round trip for most requests of a short run.
+
+| Release 0.6.0, in the rounds above, directly after the tables were created | 20 tables, per s | 2,000 tables, the whole 20 s | Their last 5 s |
+|---|---|---|---|
+| Updates, 64 connections | 52,180; 51,767; 52,341 | 80%; 75%; 80% | **86%; 79%; 86%** |
+| Transactions, 32 connections, after those | 14,342; 13,718; 14,997 | 90%; 93%; 88% | 100%; 102%; 99% |
+
+**Updates miss the target of 90%.** They were still gaining at the end, and rounds of statistics probably overlapped them. But a local profile also shows a lasting cost: the one writer takes 1.7 times as long for each update, spread over the lookups of
+its plan and its statement, and over the program itself. That fits cache misses, which were not counted. With 16 connections, which leave the writer idle time, that run reached the rate of 20 tables. A schema change still empties each connection's statements and layouts.

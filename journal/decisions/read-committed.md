@@ -69,6 +69,21 @@ election the transaction resumed, because the new leader had seen no change of t
 | Release only once a record of it has committed | It delays every deadlock's survivor by a commit. Not built |
 | **Release at once, and add the holder to a record in the next batch** | A later holder that has not written waits for that batch at its commit |
 
+The history check also runs `READ ONLY` transactions, which followers execute, and PostgreSQL's simple queries. It does not use libSQL's cursor endpoint.
+
+The last reviews found four more faults, each of which now has a test:
+
+| Fault, and who found it | Cause | Fix |
+|---|---|---|
+| A transaction from before a restore committed after it and a failover, with values of the replaced database. The promise check | The leadership's ID stayed the same across a restore, so the next leader took the locks as inherited | 24 bits of that ID come from the last restore's ID. A resumption compares them, which needs no new field in the log |
+| A serializable transaction committed a sequence value from before a restore. The same | Its repetition uses the logged value, so no result differs | A restore ends it too, in a PostgreSQL database. **Our first fix compared schema versions, and missed the failover** and a transaction that began between the restore's epoch and its publication |
+| `FOR UPDATE` and `DELETE` waited for as long as increments of the row overlapped. The same | An increment also shares the row's unique values, and shared locks overtake a queue. The order of the keys is that of their hashes | An exclusive request takes first the keys that increments hold. Beside five looping clients the wait fell from 1.2–1.4 s to 0.03 s |
+| 40001 after two leader changes 7 ms apart. A test that failed once in 35 runs | The record that names the leader was stored in the background | The first transactions of a term wait for it |
+
+With other seeds, the comparison with PostgreSQL failed in 2 of about 70 runs. By reading, the test had put two statements that ended in one step in the wrong order; neither history was replayed.
+
+A model-written driver ran long updates of 60,000 rows beside increments, locking and serializable transactions, in both kinds of database, with and without schema changes and leader transfers. In 19 runs of 20 to 40 s every row had exactly the acknowledged changes.
+
 ## Isolation specifications
 
 60 of PostgreSQL's specifications, from its development branch, ran on both servers through a model-written runner outside this repository, with up to 40 permutations each.
