@@ -39,9 +39,11 @@ func CheckServingProcess(before, after api.Members, status api.Status) error {
 	isJoining := slices.ContainsFunc(status.Members, func(member api.MemberStatus) bool {
 		return member.Incarnation == status.Incarnation && (member.Role == api.MemberLearner || hasLaterView)
 	})
+	// The rows in a follower's status come from the leader's last report. Its state shows that its own view has it as a voter.
+	isJoining = isJoining || hasLaterView && status.State == api.StateFollower
 	if before.Index == after.Index && !isListed && !isJoining {
-		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list",
-			ErrViolation, status.NodeID, status.Incarnation, after)
+		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list; its status is %+v",
+			ErrViolation, status.NodeID, status.Incarnation, after, status)
 	}
 	return nil
 }
