@@ -110,7 +110,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [power-loss](decisions/power-loss.md) | Power loss of all nodes | in progress |
 | [processor-cache](decisions/processor-cache.md) | The writer and the processor's cache | current |
 | [processor-limit](decisions/processor-limit.md) | Fewer processors at moderate load | superseded |
-| [promise-check-060](decisions/promise-check-060.md) | Independent promise check of PostgreSQL databases and the upgrade | in progress |
+| [promise-check-060](decisions/promise-check-060.md) | Independent promise check of release 0.6.0 | in progress |
 | [promise-check](decisions/promise-check.md) | Independent promise check | review of an earlier release |
 | [promotion](decisions/promotion.md) | Promotion, replacement and log retention | current |
 | [query-semantics](decisions/query-semantics.md) | Giving queries PostgreSQL's meaning | current |
@@ -203,6 +203,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [bulk-6](bugs/bulk-6.md) | the expiry fell behind on a saturated leader | closed |
 | [bulk-7](bugs/bulk-7.md) | a long write waited for transactions on unrelated tables | closed |
 | [bulk-8](bugs/bulk-8.md) | a write that a full disk refused could damage the database | closed |
+| [bulk-9](bugs/bulk-9.md) | a batched statement that a full disk refused could not be repeated under its key | closed |
 | [checks-1](bugs/checks-1.md) | `sqltest` hung in a test of the lock timeout | closed |
 | [checks-2](bugs/checks-2.md) | a transport test failed now and then | closed |
 | [checks-3](bugs/checks-3.md) | the archive lacks the last states before a power failure | closed |
