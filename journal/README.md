@@ -376,6 +376,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [inputs-7](bugs/inputs-7.md) | drizzle-kit could not alter a child table | closed |
 | [inputs-8](bugs/inputs-8.md) | A misplaced `COMMIT` silently discarded the lines before it | closed |
 | [inputs-9](bugs/inputs-9.md) | An upsert without a conflict target, or with two clauses, updated a row twice | closed |
+| [insert-with](bugs/insert-with.md) | `INSERT INTO t WITH ...` without a column list is refused for a typed table | open |
 | [instead-of-lock](bugs/instead-of-lock.md) | `RETURNING` on a view locked no row | closed |
 | [interrupted-key](bugs/interrupted-key.md) | An interrupted write to a WITHOUT ROWID table damages a concurrent index build | fixed |
 | [jobs-1](bugs/jobs-1.md) | followers served stale rows after a long write | closed |
