@@ -27,7 +27,7 @@ does not, so only those tables are analyzed unasked. The vectorized executor wil
 
 - Sampling takes about a millisecond per index. A full scan would be a job that each leader change restarts, and gave the same plans.
 - It runs on a private version, for up to 256 tables or 2 s, and one step of the writer stores the rows. At first that step sampled too, and so took only 32 tables. [A large schema](commit-path.md#large-schemas) then changed every 5 s for minutes.
-  On four shared cores, transactions on 2,000 new tables stayed at 60 to 90% of the rate with 20 for a whole run of 44 s before the change, and reached it after 40 s with the change.
+  On four shared cores, transactions on 2,000 new tables had about 70% of the rate with 20 in a run of 44 s before the change, with no trend, and reached it after 40 s with the change.
 - Size comes from eight paths through the b-tree. Counting changed rows was rejected: the count dies with the leader, and needs a hook in every write path.
 - A table is analyzed again at a fourfold change, because each analysis makes every connection reload the schema (45 ms with 2,000 tables).
 - Statistics never give a table fewer than 1,000 rows, also after a client's `ANALYZE`. SQLite joins a table that it believes tiny by nested scans, and unlike

@@ -82,7 +82,8 @@ The last reviews found four more faults, each of which now has a test:
 
 With other seeds, the comparison with PostgreSQL failed in 2 of about 70 runs. By reading, the test had put two statements that ended in one step in the wrong order; neither history was replayed.
 
-A model-written driver ran long updates of 60,000 rows beside increments, locking and serializable transactions, in both kinds of database, with and without schema changes and leader transfers. In 19 runs of 20 to 40 s every row had exactly the acknowledged changes.
+A model-written driver ran long updates of 60,000 rows beside increments, locking and serializable transactions, in both kinds of database, with and without schema changes and leader transfers. In 21 runs of 20 to 40 s every row had exactly the acknowledged changes.
+A few writes outside transactions got 40003, only in runs that had both schema changes and transfers. None of them had taken effect; the cause was not traced.
 
 ## Isolation specifications
 
