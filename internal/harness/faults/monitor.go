@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quorate/api"
@@ -50,7 +51,7 @@ func (t *trial) sampleViews(ctx context.Context) error {
 			continue
 		}
 		if err = history.CheckView(previous, current); err == nil && server != nil {
-			err = history.CheckServingProcess(previous, current, *server)
+			err = t.checkServingProcess(ctx, previous, current, *server)
 		}
 		if err != nil {
 			return err
@@ -75,6 +76,26 @@ func identifyServingProcess(ctx context.Context, nodeClient *client.Client) (*ap
 		return nil, err
 	}
 	return &after, nil
+}
+
+// checkServingProcess is history.CheckServingProcess, but lets a follower receive its leader's next report. If the process
+// ends or changes its leader before that, the sample proves nothing.
+func (t *trial) checkServingProcess(ctx context.Context, before, after api.Members, server api.Status) error {
+	violation := history.CheckServingProcess(before, after, server)
+	if violation == nil || !history.MayAwaitOwnRow(after, server) {
+		return violation
+	}
+	for deadline := time.Now().Add(administrationTimeout); time.Now().Before(deadline); time.Sleep(viewSampleInterval) {
+		isStillUnlisted := slices.ContainsFunc(t.listRunningNodes(), func(node *localcluster.Node) bool {
+			status, err := node.GetStatus(ctx)
+			return err == nil && status.Incarnation == server.Incarnation && status.Leader == server.Leader &&
+				history.CheckServingProcess(before, after, status) != nil
+		})
+		if !isStillUnlisted {
+			return nil
+		}
+	}
+	return violation
 }
 
 // retryAdministration repeats action on random nodes until it succeeds or the recovery timeout expires.

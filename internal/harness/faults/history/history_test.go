@@ -145,8 +145,10 @@ func TestViewChecker(t *testing.T) {
 	expectVerdict(t, "voter of an uncommitted view", CheckServingProcess(previous, previous, standIn), "")
 	withOldReport := standIn
 	withOldReport.State, withOldReport.Members = api.StateFollower, newStatus(original).Members
-	expectVerdict(t, "follower with an old report", CheckServingProcess(previous, previous, withOldReport), "")
-	expectVerdict(t, "superseded follower", CheckServingProcess(next, next, api.Status{ClusterID: "c", CommitIndex: 5, State: api.StateFollower}), "served a read")
+	expectVerdict(t, "follower with an old report", CheckServingProcess(previous, previous, withOldReport), "served a read")
+	if !MayAwaitOwnRow(previous, withOldReport) || MayAwaitOwnRow(next, withOldReport) {
+		t.Error("MayAwaitOwnRow must hold only for a follower that has committed the sampled view")
+	}
 	for name, change := range map[string]func(*api.Status){
 		"voter of an earlier view": func(status *api.Status) { status.CommitIndex-- },
 		"voter of another leader":  func(status *api.Status) { status.Leader = "n2" },

@@ -35,15 +35,22 @@ func CheckView(previous, current api.Members) error {
 // before it commits. So does a voter row from a view that the same leader has appended since after, as in a cold start.
 func CheckServingProcess(before, after api.Members, status api.Status) error {
 	isListed := slices.ContainsFunc(after.Members, func(member api.Member) bool { return member.Incarnation == status.Incarnation })
-	hasLaterView := status.ClusterID == after.ClusterID && status.Leader == after.Leader && status.CommitIndex >= after.Index
 	isJoining := slices.ContainsFunc(status.Members, func(member api.MemberStatus) bool {
-		return member.Incarnation == status.Incarnation && (member.Role == api.MemberLearner || hasLaterView)
+		return member.Incarnation == status.Incarnation && (member.Role == api.MemberLearner || hasCommittedView(status, after))
 	})
-	// The rows in a follower's status come from the leader's last report. Its state shows that its own view has it as a voter.
-	isJoining = isJoining || hasLaterView && status.State == api.StateFollower
 	if before.Index == after.Index && !isListed && !isJoining {
 		return fmt.Errorf("%w: node %s served a read as incarnation %s, which view %+v does not list; its status is %+v",
 			ErrViolation, status.NodeID, status.Incarnation, after, status)
 	}
 	return nil
+}
+
+func hasCommittedView(status api.Status, view api.Members) bool {
+	return status.ClusterID == view.ClusterID && status.Leader == view.Leader && status.CommitIndex >= view.Index
+}
+
+// MayAwaitOwnRow reports whether a later status can excuse a process that CheckServingProcess has rejected. The rows in
+// the status of a follower come from its leader's last report, which can precede its own view.
+func MayAwaitOwnRow(after api.Members, status api.Status) bool {
+	return status.State == api.StateFollower && hasCommittedView(status, after)
 }
