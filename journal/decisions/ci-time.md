@@ -115,6 +115,31 @@ At 2e5b6704 that made about 10,500 runs of cluster tests (2,700 of them with sta
 | Timeouts and kills in `sqltest`, `node`, `snapshot` and `pgwire` | 19 | Test: `sqltest` grew to 19 GiB and `node` to 11, so machines of 32 GiB stalled for up to 135 s. A `sync.Pool` keeps a closed database reachable for two collections, so each one doubled the heap, and package `testing` keeps the cleanup functions of parallel tests. A limit of 1 GiB alone, the first attempt, left 8.7 GiB live and caused 10,880 collections | The cleanups release their stores, and `sqltest` has a soft limit of 4 GiB. It peaks at 7 GiB |
 | `TestRandomSessionsMatchPostgreSQL` | 2, in those stalls | Test: a timer for endless queries canceled a statement after 5 s | Only the fuzz test has the timer |
 | `TestScrubRemovesDamageFromTheActiveSegmentBeforeARestart` | 3 of 11 with stalls | Test: it killed a node that had not yet stored the write that leaves the damaged segment | `WaitUntilDurable` |
+| `TestScenarios`, `LeaderChanges` | 1 of 50 | **Product:** a leader stored in the background that it had granted locks, so a transfer just after a resumption lost them | `Begin` waits for that record once in a term |
 | `TestStatisticsOfPostgresTablesFollowTheirSize` | 2 of about 15 | Test: a query sees new statistics before the catalog is refreshed | It reads the schema version from the latest pages |
 | `TestReplacingEveryNodeAfterAPowerFailureDuringAnOutageLeavesNoGap` | 1 of 45 | Test, by inference: the power failure preceded the compaction of the log, so the replacement needed no snapshot | It waits for the compaction |
 | `TestCancellationEndsAReportAndReleasesItsMemory` | 1 of 47 | Test, by inference from the size: the budget included the connection of a background search for expired rows | Four checks of a budget disable those searches |
+
+The second round, at 3ff55fd7, made about 4,800 runs of cluster tests (2,500 with stalls, which now also delayed every log write or apply of some processes for their first 2.5 s),
+3,600 of unit packages and 1,900 under the race detector. No machine lacked memory. Without stalls, one run failed, apart from an outdated index of this journal.
+The tests with external clients passed in all 277 runs of both rounds. The generated tests of `sqltest` also ran about 4,000 times with other seeds.
+The table includes the failures of shorter loops on one machine.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `TestGeneratedIndexIsExactAfterConcurrentWritesAndLeaderChanges` | 1 of about 400 other seeds | **Product:** [an interrupted write damaged the log of an index build](../bugs/interrupted-key.md) | Fixed |
+| `TestUnconfirmedCommitThatIsDelayedIsRepeatedAndTakesEffectOnce` | 1 of 22 under the race detector | Test: its delayed commit read the client of a worker that had begun its next call | It copies the client |
+| `TestFaultsInTheProductionConfigurationBreakNoPromise` | 3 of about 12 with stalls | Checker: in a cold start a stand-in serves once its log has the final view, while the member list shows the rows before the joint one. A first fix still failed 6 of 113 runs, since a follower's status has the rows of its leader's last report. A second trusted the follower's state, which a review found weaker | A voter's row from a later view of the same leader excuses it, and a follower's row must appear within 10 s. The 113 runs were not repeated |
+| `TestWipedClusterBootstrapsOnlyOnRequest`, `TestRecoveryIsRefusedWhileAQuorumMayExist` | 3 and 1, with stalls | Test: a ready node had not stored its log | `WaitUntilDurable`; the first then passed 60 runs |
+| `TestMembershipCommandsSucceedWhenRepeated` | 1, with stalls | Test: the standby's status showed an uncommitted view | It waits for the committed one |
+
+Stalls found five faulty tests that plain repetition did not find, and overload and other seeds each found a defect of the product.
+
+These remain, and none occurred with the seeds and the server of CI:
+
+- With stalls, 1 of 113 production fault runs committed no transaction under an advisory lock, and so failed. Ordinary runs commit about 20.
+- With other seeds, `TestGeneratedWorkloadsEqualPlainSQLite` failed 4 of 204 runs. Each was a failing job beside a concurrent write: it answers from its own version, which is
+  valid, but the model orders it after that write.
+- With other seeds, `TestPostgreSQLPermitsEachHistoryAtReadCommitted` failed 11 of 239 runs, one of them by a timeout in its wait for a step. In the two that were read, the test
+  misorders statements that end in one step. The other nine were not examined.
+- Only 1 of the 12 seeds of `TestGeneratedLoadEqualsInsertsThroughLeaderChanges` attaches its pages.
