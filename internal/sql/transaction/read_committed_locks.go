@@ -113,13 +113,18 @@ func (t *Transaction) releaseUnusedValuesLocked(needed []rowlock.Request) {
 	t.manager.database.RowLocks.ReleaseUnusedGrants(t.claims.owner, r.statementGrantCount, slices.Collect(maps.Keys(unusedKeys)))
 }
 
-// waitForConflictingRowsLocked is takeLocksLocked for Session.GetConflictingRows, but keeps none of the locks.
+// waitForConflictingRowsLocked is takeLocksLocked for Session.GetConflictingRows, but keeps none of their locks.
 func (t *Transaction) waitForConflictingRowsLocked(requests []rowlock.Request) error {
 	if len(requests) == 0 {
 		return nil
 	}
 	locks, owner := t.manager.database.RowLocks, t.claims.owner
 	grantCount := locks.CountGrants(owner)
+	// After a wait the tables stay locked. A request that has overtaken a queue at a deadlock would otherwise do so in each attempt.
+	tables := slices.DeleteFunc(slices.Clone(requests), func(request rowlock.Request) bool { return request.Mode != rowlock.ModeCommutative })
+	if err := t.takeLocksLocked(tables, session.PolicyWait); err != nil {
+		return err
+	}
 	err := t.takeLocksLocked(requests, session.PolicyWait)
 	if t.endReason == nil {
 		locks.ReleaseLaterGrants(owner, grantCount)
