@@ -128,18 +128,19 @@ The table includes the failures of shorter loops on one machine.
 | Test | Failures | Cause | Change |
 |---|---|---|---|
 | `TestGeneratedIndexIsExactAfterConcurrentWritesAndLeaderChanges` | 1 of about 400 other seeds | **Product:** [an interrupted write damaged the log of an index build](../bugs/interrupted-key.md) | Fixed |
+| `TestPostgreSQLPermitsEachHistoryAtReadCommitted` | 3 of 239 runs with other seeds | **Product:** a failing write overtook a queued `LOCK TABLE` that waited for its transaction, released the lock and ran again, without end. A reading of two other failures had first put all of them down to the test | It keeps the table's lock. No livelock in 114 runs |
 | `TestUnconfirmedCommitThatIsDelayedIsRepeatedAndTakesEffectOnce` | 1 of 22 under the race detector | Test: its delayed commit read the client of a worker that had begun its next call | It copies the client |
 | `TestFaultsInTheProductionConfigurationBreakNoPromise` | 3 of about 12 with stalls | Checker: in a cold start a stand-in serves once its log has the final view, while the member list shows the rows before the joint one. A first fix still failed 6 of 113 runs, since a follower's status has the rows of its leader's last report. A second trusted the follower's state, which a review found weaker | A voter's row from a later view of the same leader excuses it, and a follower's row must appear within 10 s. The 113 runs were not repeated |
 | `TestWipedClusterBootstrapsOnlyOnRequest`, `TestRecoveryIsRefusedWhileAQuorumMayExist` | 3 and 1, with stalls | Test: a ready node had not stored its log | `WaitUntilDurable`; the first then passed 60 runs |
 | `TestMembershipCommandsSucceedWhenRepeated` | 1, with stalls | Test: the standby's status showed an uncommitted view | It waits for the committed one |
 
-Stalls found five faulty tests that plain repetition did not find, and overload and other seeds each found a defect of the product.
+Stalls found five faulty tests that plain repetition did not find, and overload and other seeds found three defects of the product.
 
 These remain, and none occurred with the seeds and the server of CI:
 
 - With stalls, 1 of 113 production fault runs committed no transaction under an advisory lock, and so failed. Ordinary runs commit about 20.
 - With other seeds, `TestGeneratedWorkloadsEqualPlainSQLite` failed 4 of 204 runs. Each was a failing job beside a concurrent write: it answers from its own version, which is
   valid, but the model orders it after that write.
-- With other seeds, `TestPostgreSQLPermitsEachHistoryAtReadCommitted` failed 11 of 239 runs, one of them by a timeout in its wait for a step. In the two that were read, the test
-  misorders statements that end in one step. The other nine were not examined.
+- With other seeds, `TestPostgreSQLPermitsEachHistoryAtReadCommitted` differs from PostgreSQL in 14 of 353 runs. The histories that were read fit a wrong order, in the test, of
+  statements that end in one step; none was replayed in the other order. One more run never ended, because its generator repeats `ROLLBACK TO` in a transaction that a conflict has ended.
 - Only 1 of the 12 seeds of `TestGeneratedLoadEqualsInsertsThroughLeaderChanges` attaches its pages.
