@@ -82,7 +82,8 @@ Pausing the scan's only worker was not tried.
 
 Later in the first run, a leader resigned over a stalled disk, and the machine with the most stolen time took over. It served two thirds of the rated load until it transferred the leadership 47 s later, and 297,000 requests timed out.
 The overload began while the expiry had 5% of the writer, but it then took up to 75%, for a backlog of 10,000 rows. It now tolerates a minute's worth of rows, with at most a fifth of the writer.
-On a leader that stays saturated the backlog therefore settles at about that size. This was checked in a model of the controller and on three local nodes, not at the full size.
+On a leader that stays saturated the backlog therefore settles at about that size. In the reproduction with d8fe4dc1 and 5,000 to 10,700 inserted rows a second, it rose to 500,000 rows
+in 100 s and then fell to 320,000 in the next 90 s, through three leadership transfers; the build took 34 s. The tolerance was not tested against a slow leader at the full size.
 
 ### A backlog that takes long to count
 
