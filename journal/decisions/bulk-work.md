@@ -120,6 +120,11 @@ The write p99 was 63 to 107 ms before it, and 40, 100 and 377 ms before the firs
 A second model ran 55 cases of `COPY`, 21 with faults and 19 of index builds, and found no wrong result and no damaged file. It found the slow
 catch-up above, an error without its line, [bulk-1](../bugs/bulk-1.md), and [bulk-3](../bugs/bulk-3.md), which remains.
 
+A model-written driver later ran loads, long and batched writes, index builds, schema changes, `VACUUM` and the expiry together, beside open transactions and a consumer of the feed, while three nodes were killed, paused and wiped.
+It compared the rows, the consumer's copy and a restore from the archive with a model in SQLite. On d8fe4dc1, six such runs of 120 to 150 s passed, three in each kind of database, two of them with random refusals of disk space and memory.
+Two more, with restores during the work, checked invariants and the consumer's copy. On earlier builds it found [bulk-9](../bugs/bulk-9.md). A load of 45,000 rows into a busy table took up to 44 s without refusals, because of
+[bulk-2](../bugs/bulk-2.md) and [bulk-4](../bugs/bulk-4.md).
+
 ## A table that has rows and indexes
 
 A `COPY` of a million rows into 2 million with three indexes, two of them random, took 18 to 23 s in three runs, and 16 s in one run of PostgreSQL 18 with two standbys. Both
