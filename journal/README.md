@@ -295,6 +295,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [drivers-1](bugs/drivers-1.md) | a tab in text pasted into the interactive shell was lost or completed a word, which changed the stored value | closed |
 | [drivers-2](bugs/drivers-2.md) | after a `.read` failed in the interactive shell, `COMMIT` sent the half of the script that had been queued | closed |
 | [drivers-3](bugs/drivers-3.md) | A `CURRENT_DATE` default ignored the session's time zone | closed |
+| [failing-write-livelock](bugs/failing-write-livelock.md) | a failing write repeated forever behind a queued table lock | fixed |
 | [faults-1](bugs/faults-1.md) | a voter that could not replicate succeeded a failed leader | closed |
 | [feed-1](bugs/feed-1.md) | the change feed lost a position during consecutive replacements | closed |
 | [feed-catalog](bugs/feed-catalog.md) | a change of only the catalog left a consumer with other values | closed |
