@@ -45,10 +45,11 @@ A model that had written none of them checked each against its requirement, and 
 | Two clusters after "Every disk lost" | The replaced one accepted no write in 180 s |
 | 150 of the 152 cases of release 0.4.0; two need npm | 142 pass |
 
-The other eight show no bug of the product. Each was run again at d7d341f5 or later, as it is and with the change in the last column.
+The other eight, and two that failed later, show no new bug of the product. Each was run again at d7d341f5 or later, as it is and with the change in the last column.
 
 | Case | Why it does not pass | It passes |
 |---|---|---|
+| [clients-18](../bugs/clients-18.md), one of the two with npm | It installs Knex's driver without the documented override | With the override |
 | [inputs-12](../bugs/inputs-12.md) | The fix refuses its first insert | With the index that the error recommends: one row remains |
 | [inputs-18](../bugs/inputs-18.md) | The batched statement now waits for the row lock, whose holder waits for that statement | With the statement on another thread: both updates take effect |
 | [jobs-4](../bugs/jobs-4.md) | Its last case has the manual's former recipe, whose trigger deletes a parent under `ON DELETE CASCADE` | As its control. A test runs the present recipe |
@@ -75,3 +76,16 @@ Three of them needed a disk that had outlived a rollback, which no random seed o
 | Six nodes in two regions, two of six runs upgraded from 0.5.0: 17 promotions and 21 switchovers, with kills, reboots, wipes and images | Reads, each write once, a mirror of the feed, the archive | No violation |
 | Six runs of 14 faults between 0.5.0 and 0.6.0 in both directions, including images restored in place on a majority | Each write once, the refusal of the images, the archive | No violation |
 | A timed key through 19 combinations of protocol, database and kind of write, after a restore of a backup and of the archive | No second effect | All refused |
+
+## Checks of the release candidate
+
+All ran at d8fe4dc1.
+
+| Check | Result |
+|---|---|
+| The 152 cases of release 0.4.0 | 143 pass. The other nine are those of the table above without jobs-11, and each passes with its change |
+| Twelve runs of the reproducers for slow, partitioned and damaged nodes, and batched statements under faults for 60 s | All pass |
+| Two clusters after "Every disk lost" | The replaced one accepted no write in 180 s |
+| Three failures of a batched `UPDATE` | The script stops at the paused job, which it does not expect. Changed to resume that, it increments each row once with a key. Without one (run at 4408cbe7), a client that resends after its node's crash increments twice: [query-12](../bugs/query-12.md) |
+| Seeds 600000001 to 600100000 of the simulator | No failure, with 403,978 disk losses and 205,710 cold starts, in 6.5 minutes on 8 cores |
+| Releases 0.1.0 to 0.5.0, each as a killed standalone node, three stopped nodes and three after a reboot, with 20,000 rows | Every data directory opens with its idempotency key, and every backup is restored. From 0.3.0 on, so is the archive: its latest state and a time, before and after the upgrade |
