@@ -25,11 +25,12 @@ constraints and rows. A later difference on such a table counts as not comparabl
 | The compiler before this work (11,145) | 79.1% | 65.7% | 66 |
 | After it, with the new types, functions and definitions of the same days | 87.6% | 84.8% | 83 |
 | With the [join planner](postgres-join-plans.md), and further types, functions and definitions | 89.3% | 86.5% | 91 |
+| The release candidate, d8fe4dc1. It also refuses to attach a table with another order of columns, which costs about 20 | 89.3% | 86.6% | 67 |
 
 Rebuilding flatters: it turns a refused temporary or partitioned table into a plain one. That is why both figures are given.
 The differences grew because more statements now run. `docs/postgres-queries.md` classifies them; a model read the statements and
 judged the window ties from their data. **The target of no silent difference is missed** by
-[23 statements about storage](../bugs/postgres-3.md). Refusing `reltoastrelid` would break psql's `\d` and `pg_dump`, and an invented TOAST table would be a false answer.
+[20 statements about storage](../bugs/postgres-3.md). Refusing `reltoastrelid` would break psql's `\d` and `pg_dump`, and an invented TOAST table would be a false answer.
 
 The last 21 that could be corrected or refused concerned transaction modes, `CLUSTER`, `pg_stats`, `pg_enum` and `CREATE TABLE AS` on the catalog. Examining them found worse:
 a new default changed the modes of the open block, so `SHOW` could report serializable in a read-committed one. The timeout in `subselect` was a `NOT EXISTS`
@@ -81,6 +82,8 @@ inside SQLite, which copies a flattened subquery to each use, and that repeated 
 applied. The limit now also covers the sum. With the join planner it did not get past its seeds, which a test run hides: two took 12 s and ended at the memory limit of 1 GiB.
 SQLite copies a subquery that is a sort key, and each level of an iterated recursion, so the work doubles with each level. A sweep of all pairs of constructs then showed up to 17 s in
 SQLite's quadratic passes over the 16 MiB that one expression could have. Now such levels are counted, and an expression may have 1 MiB and 64 times the size of the text.
+A run of 120 s and 7,541 inputs then passed. Two longer ones stopped at the fuzzer's own limit of 10 s for an input, which its instrumentation makes several times slower. The first input took 24 s without that,
+in the analysis of nested recursions, and now takes 0.8 s. **The second, 218 nested `EXISTS`, still takes 2.3 s**, in `ir.GetUsage`. Each block computes the usage of all that it contains.
 
 Wide statements were quadratic in the analysis, which cannot be canceled: 20,000 sort keys, aggregates, `WITH` queries or `WHEN` clauses each took
 over 6 s. They now have limits or linear code. **[30,000 terms with constants](../bugs/postgres-2.md) still keep SQLite's own compiler busy for 5 s.**
