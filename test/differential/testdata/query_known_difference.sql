@@ -31,3 +31,18 @@ ROLLBACK AND CHAIN;
 -- differs
 SHOW transaction_read_only;
 ROLLBACK;
+-- Sequences of schema changes: see journal/bugs/postgres-4.md.
+CREATE TABLE altered (id integer PRIMARY KEY, code integer UNIQUE, amount numeric(4,1) GENERATED ALWAYS AS (id) STORED, fee numeric(4,1) DEFAULT NULL);
+ALTER TABLE altered RENAME code TO label;
+CREATE TABLE altered_copy (LIKE altered INCLUDING INDEXES);
+-- differs
+SELECT conname FROM pg_constraint WHERE conrelid = 'altered_copy'::regclass AND contype = 'u';
+INSERT INTO altered VALUES (7);
+ALTER TABLE altered ALTER amount TYPE numeric, ALTER fee TYPE numeric;
+-- differs
+SELECT column_default FROM information_schema.columns WHERE table_name = 'altered' AND column_name = 'fee';
+-- differs
+UPDATE altered SET label = 9 RETURNING amount;
+ALTER TABLE altered ADD FOREIGN KEY (label) REFERENCES counters NOT VALID;
+-- differs
+UPDATE altered SET label = 9;
