@@ -459,6 +459,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [postgres-1](bugs/postgres-1.md) | a sort key that only equals an indexed column sorts the whole join | open |
 | [postgres-2](bugs/postgres-2.md) | the compilation of very many constants outlasts the timeout | open |
 | [postgres-3](bugs/postgres-3.md) | the catalog describes Quorate's storage, not PostgreSQL's | open |
+| [postgres-4](bugs/postgres-4.md) | four differences after sequences of schema changes | open |
 | [protocols7-1](bugs/protocols7-1.md) | a slow audit volume locked out PostgreSQL clients | closed |
 | [protocols7-2](bugs/protocols7-2.md) | a comment bypassed the reservation of a syntax tree | closed |
 | [protocols7-3](bugs/protocols7-3.md) | a close during a statement was ignored | closed |
