@@ -1,6 +1,6 @@
 # Power loss of all nodes
 
-Status: in progress
+Status: current
 
 ## Questions
 
@@ -35,5 +35,7 @@ checks that no token claims more than its disk holds. After every second start, 
 | Build | Power losses | During a replacement; a load; an index build | Acknowledged transactions | Lost or partial | Longest gap between writes |
 |---|---|---|---|---|---|
 | e6639813 | 40 | 16; about 33; about 30, in each database | 216,929 and 210,535 | 0 | 3.0 s, with a median of 2.0 |
+| **d8fe4dc1, the release candidate** | 41 | 17; about 35; about 28 | 258,378 and 241,236 | 0 | 2.5 s, with a median of 1.7 |
 
 Every other check passed too, and no process exited by itself. The gap includes the second without power. One receiver resumed 35,328 of its 73,951 pages after the loss.
+The counts of loads include those that a wipe interrupted. The data was under 1 GB; the full size had no power loss.

@@ -191,7 +191,9 @@ The link was not measured. No request failed; two of the three clients had passe
 | An image of 50 s, from the log | | 9.2 | |
 
 For each page, those wipes took 1.2 to 1.3 times as long as the first one above. The p99 was 25 / 31 with all voters and 33–36 / 43–45 with one missing, but 45 / 42 while a voter was down without any transfer:
-the quorum then needs the slow member. **The final pacer has no run on five healthy machines.** By its floor, a wipe of 28 s can take up to 40 s there.
+the quorum then needs the slow member.
+
+On five healthy machines, the release candidate's 17 consecutive wipes of 26.2 GB took **22 to 38 s, with a median of 30**. [Where the time goes](where-the-time-goes.md#full-size-release-060) has their phases.
 
 Build e6639813 had five consecutive wipes under the rated load, on five other machines with 26.2 GB. **One server lost 3 to 5 cores to its host, and the load did not hold** once the leader was wiped as well:
 1.2% of the requests timed out, all within 30 s, while that server, a cold voter and a saturated leader were three of the four left. The audits passed.
@@ -329,6 +331,7 @@ The last faults were a wipe, a partition and an old image. Its longest stall was
 | e6639813 | `--production`, five clusters on each of four machines with 8 cores | **1,024 passed**, in 6 minutes; 1.54 s |
 | The same | Six clusters on each, `--max-log-mib 8` | **612 passed** |
 | The same | Six clusters on each, `--production --nodes 3` | 202 passed on one machine. On the other, after 175: **a stall of 2.04 s** while the leader's disk was slow |
+| **d8fe4dc1, the release candidate** | `--production`, five clusters on each of four machines; seeds 10100, 10400, 10600 and 10700 | **2,017 passed** at the first attempt, in 10 minutes; 1.80 s |
 
 In that stall the leader kept its role for the 4 s of the fault. The machine had 1.3 cores for each cluster, and one of the two followers reported 78 ms of delay for its processors, so probably neither looked
 clearly better; the logs do not show that comparison. A schedule of only `slow-disk` exceeds the limit within a minute for a known reason: after two handovers that seem futile, the third slow leader
@@ -336,23 +339,23 @@ in a row stays for a while ([slow members](slow-members.md)). Writes then wait f
 
 Each run sends transactions to both kinds of database, and fails if either commits none. The timeout of the final checks did not recur; the harness now saves its stacks in that case. The archive's verification, our guess, takes 0.6 s for 400 MB.
 
-The reproducers of a slow source (2.0 s against 2.1), of repeated restarts and of a page that is damaged everywhere pass.
+The reproducers of a slow source (1.4 s against 1.3) and of repeated restarts pass on the release candidate. That of a page that is damaged everywhere passed on an earlier build.
 
 ## The targets
 
 | Target | Result |
 |---|---|
-| Full size: 1.5 times the limit, 42 s | **Met:** 21 to 34 s in 23 single wipes of about 25.5 GB on quiet hosts; 0.9 to 1.1 times the limit where that was measured. Hosts with a slower link or disk took up to 93 s |
+| Full size: 1.5 times the limit, 42 s | **42 s is met:** 22 to 38 s in the release candidate's 17 wipes. **1.5 times is missed narrowly** on its machines, whose link allows 19 s: the median is 1.6 times and the worst 2.0, which waited for its disk. With a limit of 31 s, earlier builds took 0.9 to 1.1 times. Hosts with a slower link or disk took up to 93 s |
 | Standard size: 4 s | **At the boundary:** medians of 3.5 to 4.1 s, and at worst 5.1. The spread sets that time; without it, 2.7 s at most |
-| p99: 1.25 times | **Missed at the standard size**, at 1.4 to 1.9 times. At the full size, 1.1 to 1.35 with the data in memory, and up to 1.9 / 2.3 without. A missing voter alone costs 1.3 to 1.4 times. After the promotion it is met, except for writes with little memory |
+| p99: 1.25 times | **Missed at the standard size**, at 1.4 to 1.9 times. At the full size, the release candidate had 1.1 / 1.5 with the changes of leader. Single wipes had 1.1 to 1.35 with the data in memory, and up to 1.9 / 2.3 without. A missing voter alone costs 1.3 to 1.4 times. After the promotion it is met, except for writes with little memory |
 | A slow source: 1.5 times | **Met or at the boundary:** 1.51 and 1.39 times, and about 1.25 with the final pacer |
 | A restart repeats nothing | **Met**, apart from the verification of the stored pages and the last second |
 | Restore: twice the limit | [Missed](restore.md#remaining-work), at 4.1 times |
 
 ## Remaining work, in order
 
-1. Run the final pacer on five healthy machines, and 1,000 replacements on the release's build. Six clusters on 8 cores need 14 minutes, and five in production 23.
-2. Try two writers with steps of 128 KiB for a spread transfer, on a quiet host. The constants are `importWriterCount` and `importStepBytes`.
+1. At the standard size, repeat the windows of a replacement with [the receiver's short device queue](standard-tail.md#writes-of-100-ms-during-a-transfer), which came after them.
+2. The stall beside a slow disk on three overloaded nodes, above.
 3. The pacer sees the mean latency at the leader, and so not the reads that sources serve themselves.
 4. Two connections to each source, where one connection cannot fill the link and the disk has room.
 5. Repeat the disks of 125 MiB/s to the end.

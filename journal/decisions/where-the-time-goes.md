@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-Status: in progress
+Status: current
 
 Pairs are read / write, in milliseconds. Stages come from the nodes' [histograms](../../docs/diagnosis.md#stages-of-a-request), which
 release 0.5.0 lacks, so it has only totals. Unless stated, no request failed and every audit passed.
@@ -9,6 +9,49 @@ release 0.5.0 lacks, so it has only totals. Unless stated, no request failed and
 
 1. Does the rated load hold at 26 GB, and how far is it from the floor? It needs five servers and two clients: one client cannot send it.
 2. Does work leave a machine that is slow in a real network? [Slow members](slow-members.md) has the answer.
+
+## Full size, release 0.6.0
+
+One run of d8fe4dc1: five servers of 8 cores and four clients of 4, 26.2 GB, clients spread, default settings, and 600 s with 17 consecutive wipes, 9 of them of the leader. Of eleven machines, we took the five that
+wrote 12 GB fastest, in 8 to 12 s against up to 23. **The rated load held**: none of 40.8 million requests failed, and every audit passed. One election beyond the nine was a handover for a leader's jitter.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| The limit: the floor for 15 s before it, on four clients | 4.1–4.9 / 5.8–6.5 | 25–26 / 30–32 | 43–44 / 48 |
+| The same afterwards; one client then lost 1.9 cores | 4.2–12 / 5.8–14 | 23–65 / 28–70 | 35–84 / 41–92 |
+| **The rated load**, on three clients | 5.8–6.0 / 10 | **24 / 38** | 44 / 63–64 |
+| On the fourth, whose host withheld 0.8 of its cores | 7.7 / 13 | 58 / 69 | 152 / 164 |
+| Its 25 s with all voters, on the three | | 20–21 / 25 | |
+
+The median of the floor's eight p99s is 26 / 31, so the median client took **0.9 / 1.2 times the limit**, and the fourth 2.3 / 2.2. The floor is short and noisy: other machines had 15 / 17 an hour earlier, which would give 1.6 / 2.2.
+
+| Stage | Leader: p50 | p99 | Followers: p50 | p99 | Best and worst follower's p99 |
+|---|---|---|---|---|---|
+| Queue | 0.11 | 2.6 | 0.06 | 2.3 | 1.6; 3.1 |
+| Read: confirmation | 3.4 | 11 | 3.8 | 18 | 13; 21 |
+| Read: execution | 0.02 | 0.73 | 0.03 | 0.99 | 0.66; 1.5 |
+| Write: forwarding, with the next two | | | 9.4 | 36 | 30; 42 |
+| Write: until sealed | 1.4 | 12 | | | |
+| Write: commit | 4.1 | 12 | | | |
+| Log sync | 0.33 | 2.1 | 0.33 | 2.6 | 1.9; 3.7 |
+| Page miss, 9,000 and 12,000 a second on each node | 0.01 | 0.84 | 0.01 | 0.70 | 0.52; 0.90 |
+
+| Cores of 8 | The node | The tunnel and the rest | Stolen | Idle |
+|---|---|---|---|---|
+| Each server | 3.5 to 3.8 | 1.5 to 1.6 | 0.0 to 0.1 | 2.5 to 2.8 |
+
+| Phase of a wipe, s | Limit | Half | 90% | The last |
+|---|---|---|---|---|
+| First pass | 19: 14.9 GB of records at the 782 MB/s that four senders delivered | 26.8 | 31.9 | 34.6 |
+| **From the start of the process until it votes** | | **30.2** | **35.8** | **38.2** |
+
+**Requests wait for the network:** a typical read is two trips through the tunnel and 0.03 ms of SQL, and a typical write three, with 0.3 ms of sync and 1.4 ms at the writer. The four worst periods of 10 s, with a write p99 of
+53 to 75 ms, each ended within 20 s of a leader's kill, when its successor had a cold writer and the others served the transfer. The slowest client was slow by its own host.
+
+During a transfer, a receiver computed on 2.6 to 3.5 cores and waited for its disk on 0.8 to 1.3; that disk was 53 to 64% busy. **The last wipe was last for its disk**, which took 500 to 900 MB/s for 12 s, and then 190 to 360 while 88 to 99% busy.
+The pacer limited the rate for 0.1 to 15 s of a transfer, and for 2 s of that one. The load took 217 s.
+
+On hosts that withhold cores, [the load does not hold](replacement.md#full-size-with-the-final-pacer).
 
 ## Full size, on machines where the floor holds
 
