@@ -194,6 +194,7 @@ For each page, those wipes took 1.2 to 1.3 times as long as the first one above.
 the quorum then needs the slow member.
 
 On five healthy machines, the release candidate's 17 consecutive wipes of 26.2 GB took **22 to 38 s, with a median of 30**. [Where the time goes](where-the-time-goes.md#full-size-release-060) has their phases.
+With every disk then capped at 125 MiB/s, one wipe took 119 s against a limit of 116. It had no clients, because of a mistake in their command.
 
 Build e6639813 had five consecutive wipes under the rated load, on five other machines with 26.2 GB. **One server lost 3 to 5 cores to its host, and the load did not hold** once the leader was wiped as well:
 1.2% of the requests timed out, all within 30 s, while that server, a cold voter and a saturated leader were three of the four left. The audits passed.
@@ -358,7 +359,7 @@ The reproducers of a slow source (1.4 s against 1.3) and of repeated restarts pa
 2. The stall beside a slow disk on three overloaded nodes, above.
 3. The pacer sees the mean latency at the leader, and so not the reads that sources serve themselves.
 4. Two connections to each source, where one connection cannot fill the link and the disk has room.
-5. Repeat the disks of 125 MiB/s to the end.
+5. Repeat the disks of 125 MiB/s with clients.
 6. The transfer's buffers, about 50 MB by estimate, are outside the memory budget's accounting. No run has exceeded `--memory-mib`.
 
 Compiling the busy statements before clients arrive was not built: the p99 after a promotion shows no need for it.
