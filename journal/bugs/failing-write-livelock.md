@@ -1,6 +1,6 @@
 # failing-write-livelock: a failing write repeated forever behind a queued table lock
 
-Status: fixed
+Status: closed
 
 - **Finder:** the comparison with PostgreSQL at read committed, in 3 of 239 runs with other seeds than its usual ones. No release had the bug.
 - **Symptom:** A write that violated a constraint used a whole processor until its timeout, if a `LOCK TABLE` was queued for its table and waited for its transaction. All three transactions stayed blocked.
