@@ -1,6 +1,6 @@
 # A peak of three times the rated load
 
-Status: in progress
+Status: current
 
 Pairs are read / write, in milliseconds. Five nodes and the generator share 32 cores, with 204,000 requests/s over 2,000
 spread connections, 0.4 GB, no churn, and at most 0.3 stolen cores. Runs last 12 s after a warm-up of 10 s.
@@ -84,3 +84,5 @@ The second row now applies while under 10% of the processors are idle. A fixed l
 machine idle, so the two programs would have to save about a fifth. No function of a node has over 3% of its profile, apart from the kernel's context switches. A request's two socket calls take 15 µs and its SQL 19 µs. The writer is not the limit: 19 µs a write at the median.
 
 The next steps are clients on another machine, which returns a sixth of this one, and less work for each write on the writer.
+
+Release 0.6.0 (348841a7) held 204,000 requests/s on 2 GB under churn, in one run of 36 s with 0.3 stolen cores. The p50 was 4.2 / 13 and the p99 25 / 45, so **the target is missed**. The generator alone was 6.5 ms late at p99.

@@ -43,3 +43,6 @@ Through a tunnel whose median round trip is three times its minimum, the window 
 
 At 20,000 requests/s on a quiet host, 20 ms added 22 / 42 to the p50. The read p99 of each second was 30 to 46 for exactly 10 s after the onset, and then 23 to 26. That is the time for which BBR, which these machines use, remembers its
 least round trip, so its window is the probable cause. At 4,000 requests/s on a busy host, Reno and BBR both had 28 / 51–53. A run that starts with the delay in place would settle it.
+
+A longer run of 348841a7 on a quiet host supports that only in part. The read p99 was 30 to 45 for 10 s. From 13 to 38 s its median second had 24.8 / 48.1, against 1.4 / 3.4 without the delay, which is 1.17 / 2.24 round trips and **just misses** 1.1 / 2.2.
+About a third of those seconds still had a read p99 of 33 to 38, which we did not trace.

@@ -1,6 +1,6 @@
 # The tail with clients on all nodes
 
-Status: in progress
+Status: current
 
 Pairs are read / write, in milliseconds. Five nodes and the generator share 32 cores, with TLS, passwords and 2 GB at the rated load.
 
@@ -109,3 +109,15 @@ Three alternating runs of each on a quiet 32-core host, with 2 GB and the rated 
 
 The standard job shows no clear change, but none of the new runs meets 4 ms for writes. Slow writes while a voter is missing also occurred once in the earlier build, without TLS, so they are older than these changes.
 The interactive job's write tail is worse in every pairing, and was not bisected.
+
+## Release 0.6.0
+
+The slow writes were [the receiver's write-back](standard-tail.md#writes-of-100-ms-during-a-transfer), which settles the first item above. **The target of 1.5 / 4.5 is still missed.**
+
+| Build, one run | Stolen cores | p99 | p99.9 |
+|---|---|---|---|
+| A tracing build of the shorter device queue, 54 s | 0.2 | 1.8 / 5.5 | 8.8 / 16 |
+| 348841a7, 72 s | 0.1 | 2.2 / 5.8; with all voters 1.5 / 4.6; with one missing 3.9 / 8.1 | 23 / 32 |
+
+The load keeps 25 of 32 cores busy. A stopped node's 400 clients then repeat their TLS and SCRAM handshakes, and every client was delayed for 100 to 275 ms. We take the lack of idle cores to be the cause.
+The second run also has the longer polling of 0d0cadad, which was not compared on this load. Items 2 to 5 remain.

@@ -1,6 +1,6 @@
 # The slowest requests of the standard job
 
-Status: in progress
+Status: current
 
 Pairs are read / write, in milliseconds. A *slow* read takes over 1 ms and a slow write over 4, so the target allows 1% of each.
 
@@ -115,7 +115,7 @@ The trace showed two more faults:
 | The log's scrub evicted the whole active segment from the kernel's cache. Each append to a further page then read it from the device first | It evicts only the written part | 4,937 device reads on the commit path in a run of 25 s, and then none. No test asserts it, because the kernel may evict a page at any time |
 | After each of five failovers, the new leader pre-executed every write for a second. Its first window had the device reads of its whole time as a follower | A window longer than a second counts only by the time of its reads | Not measured alone: the host of that run withheld 12 to 16 cores. With the probes and a starting transfer, 17 to 28% of the writes in a new leader's second half second were slow |
 
-## What stands in the way
+## What stood in the way at ea41e8b8
 
 | Row | Limit | Measured, and why |
 |---|---|---|
@@ -127,3 +127,28 @@ The trace showed two more faults:
 On the quiet host, the generator's own late threads are 35 to 60% of the slow reads between faults, and the store's and the replica's locks up to 30%. A collection on the leader delays 0.04 to 0.1% of the reads.
 
 The unplanned election of an earlier run did not recur: the six runs of 216 s each had exactly their three, and no transfer for slowness. Its logs were not kept, so it stays unexplained.
+
+## Release 0.6.0
+
+Three runs of d8fe4dc1 alternated with 0.5.0, without stolen time. The host rested for 20 s after the load, so they do not show the slow device above.
+
+| | d8fe4dc1 | 0.5.0 |
+|---|---|---|
+| p99 | 0.92 / 3.87; 0.94 / 3.97; 0.90 / 4.06 | 1.29 / 4.61; 1.57 / 5.18; 1.52 / 5.05 |
+| p99.9 | 28 / 45; 27 / 35; 44 / 54 | 46 / 53; 51 / 58; 53 / 59 |
+| p99 while a follower is replaced | 0.94–1.14 / 4.0–4.5 | 1.15–1.41 / 4.3–5.1 |
+| Median time to voter, s | 3.6, 4.2, 4.5 | 10.0, 11.9, 13.0 |
+
+| The leader's stages | Queue | Confirmation | Read execution | Until sealed | Commit | Log sync |
+|---|---|---|---|---|---|---|
+| p50 | 0.02 | 0.11–0.12 | 0.02 | 0.29–0.31 | 0.84–0.92 | 0.35–0.39 |
+| p99 | 0.21–0.23 | 0.62–0.66 | 0.09–0.10 | 2.0–2.2 | 1.7–2.1 | 1.0–1.1 |
+
+The limit is 0.3 / 1.4, so the job takes 3 / 2.8 times as long, with 19 of 32 cores busy. What stands in the way:
+
+- **The write p99 is at its target, not below it.** In a traced run, 2% of the writes during a transfer were slow and 0.5% of the others. A failover added 1,500 to 2,800, and a collection on the leader about 850.
+- **The p99.9 is worse than that of ea41e8b8** (20–24 / 29–31, on another host). The silent leader delayed its clients for 211 to 250 ms, and the killed one for 93 to 169. We did not bisect it.
+- **Five kills with ordinary drivers** on 348841a7 took a median of 140 ms and at most 392 with all clients on the leader; the 411 above was stolen time. With spread clients they took 115 and 183, against 37 and 91 earlier, although the connections
+  were replaced as fast. **The end of a new leader's probes may have caused that**, since they also loaded its cold cache in parallel. Compare d6dad6a0 with its parent on a quiet host first.
+- The time to voter was 3.5 to 4.1 s before the receiver's queue was limited.
+- One run had a fourth term. Its logs were not kept, so it is unexplained too.
