@@ -92,7 +92,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [page-compression](decisions/page-compression.md) | Page compression | current |
 | [page-patches](decisions/page-patches.md) | Executing on the leader and replicating page patches | current |
 | [page-store](decisions/page-store.md) | A page store instead of SQLite's WAL | current |
-| [peak-load](decisions/peak-load.md) | A peak of three times the rated load | in progress |
+| [peak-load](decisions/peak-load.md) | A peak of three times the rated load | current |
 | [postgres-catalog](decisions/postgres-catalog.md) | The catalog, schema changes and the engine of PostgreSQL databases | current |
 | [postgres-join-plans](decisions/postgres-join-plans.md) | Choosing indexes and join orders by probing the data | current |
 | [postgres-lowering](decisions/postgres-lowering.md) | Lowering PostgreSQL's queries to SQLite | current |
@@ -107,7 +107,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [postgres-statistics](decisions/postgres-statistics.md) | The leader samples statistics only where their absence is unbounded | current |
 | [postgres-types](decisions/postgres-types.md) | PostgreSQL protocol: types for an untyped database | current |
 | [postgres-values](decisions/postgres-values.md) | Types, encodings and built-in functions of PostgreSQL databases | current |
-| [power-loss](decisions/power-loss.md) | Power loss of all nodes | in progress |
+| [power-loss](decisions/power-loss.md) | Power loss of all nodes | current |
 | [processor-cache](decisions/processor-cache.md) | The writer and the processor's cache | current |
 | [processor-limit](decisions/processor-limit.md) | Fewer processors at moderate load | superseded |
 | [promise-check-060](decisions/promise-check-060.md) | Independent promise check of release 0.6.0 | in progress |
@@ -143,10 +143,10 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [simulator](decisions/simulator.md) | The simulator and what it found | current |
 | [slow-members](decisions/slow-members.md) | Moving work away from slow members | current |
 | [snapshot-transfer](decisions/snapshot-transfer.md) | Snapshot transfer by page hashes | current |
-| [spread-clients](decisions/spread-clients.md) | The tail with clients on all nodes | in progress |
+| [spread-clients](decisions/spread-clients.md) | The tail with clients on all nodes | current |
 | [sqlite-binding](decisions/sqlite-binding.md) | The SQLite binding | current |
 | [stalls](decisions/stalls.md) | Stalls with a faulty minority | current |
-| [standard-tail](decisions/standard-tail.md) | The slowest requests of the standard job | in progress |
+| [standard-tail](decisions/standard-tail.md) | The slowest requests of the standard job | current |
 | [statement-summary](decisions/statement-summary.md) | One pass over each statement | current |
 | [statements-or-effects](decisions/statements-or-effects.md) | Replicating statements or their effects | superseded |
 | [step-weight](decisions/step-weight.md) | Bounding operators on large values | superseded |
@@ -164,7 +164,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [typed-tables](decisions/typed-tables.md) | Types belong to the table | current |
 | [upgrade](decisions/upgrade.md) | Opening the data of 0.1.0 and 0.2.0 | current |
 | [user-test](decisions/user-test.md) | User test | review of an earlier release |
-| [where-the-time-goes](decisions/where-the-time-goes.md) | Where the main job's time goes | in progress |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | Where the main job's time goes | current |
 | [write-path-review](decisions/write-path-review.md) | Review of the write path of 0.3.0 | review of an earlier release |
 | [write-sets](decisions/write-sets.md) | Write sets instead of private pages | current |
 | [writer-headroom](decisions/writer-headroom.md) | Headroom of the writer with page patches | current |
@@ -295,7 +295,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [drivers-1](bugs/drivers-1.md) | a tab in text pasted into the interactive shell was lost or completed a word, which changed the stored value | closed |
 | [drivers-2](bugs/drivers-2.md) | after a `.read` failed in the interactive shell, `COMMIT` sent the half of the script that had been queued | closed |
 | [drivers-3](bugs/drivers-3.md) | A `CURRENT_DATE` default ignored the session's time zone | closed |
-| [failing-write-livelock](bugs/failing-write-livelock.md) | a failing write repeated forever behind a queued table lock | fixed |
+| [failing-write-livelock](bugs/failing-write-livelock.md) | a failing write repeated forever behind a queued table lock | closed |
 | [faults-1](bugs/faults-1.md) | a voter that could not replicate succeeded a failed leader | closed |
 | [feed-1](bugs/feed-1.md) | the change feed lost a position during consecutive replacements | closed |
 | [feed-catalog](bugs/feed-catalog.md) | a change of only the catalog left a consumer with other values | closed |
