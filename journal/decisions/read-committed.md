@@ -70,6 +70,13 @@ election the transaction resumed, because the new leader had seen no change of t
 | **Release at once, and add the holder to a record in the next batch** | A later holder that has not written waits for that batch at its commit |
 
 The history check also runs `READ ONLY` transactions, which followers execute, and PostgreSQL's simple queries. It does not use libSQL's cursor endpoint.
+These runs of it passed, each with two clusters on four cores, all kinds of fault, and HTTP and both forms of the PostgreSQL and libSQL protocols:
+
+| Build and configuration | Rounds | Replacements | Commits at read committed, with advisory locks |
+|---|---|---|---|
+| d8fe4dc1, with frequent snapshots | 282 | 301 | 31,454 |
+| d8fe4dc1, with TLS, users, an archive and a memory limit | 206 | 207 | 12,943 |
+| b3d51eda, after [the last fix](../bugs/failing-write-livelock.md) | 172 | 168 | 21,128 |
 
 The last reviews found four more faults, each of which now has a test:
 
