@@ -1,6 +1,6 @@
 # Independent promise check of release 0.6.0
 
-Status: in progress
+Status: current
 
 This is a model-written check, by a model that wrote none of the product. It recorded what ordinary clients sent and received while real processes
 failed under load, and checked the record against the promises of the brief and the manual. Its driver, about 1,500 lines of Python and Go, shares no
@@ -51,10 +51,29 @@ random migrations and restores, and run bulk statements while all disks alternat
 
 Each of the 18 checks of the record has at least one corruption, such as a lost write, a stale read, a write skew or a skipped feed row, and all 25 corruptions were detected.
 
+## Results
+
+| Build | Runs | Faults | Succeeded | Failed | Unknown | Violations in the record | Expectations met in 17 scenarios |
+|---|---|---|---|---|---|---|---|
+| Release candidate d8fe4dc1 | 9 | 395 | 480,480 | 23,104 | 1,352 | 0 | 124 of 124 |
+| 2420690c, after the last product change | 5 | 166 | 180,069 | 13,233 | 606 | 0 | 123 of 124 |
+
+The failed operations include intended ones: conflicts, constraint violations, timeouts and requests to nodes that must refuse. The runs on the candidate had 55 wipes,
+11 old images, 5 clones, 8 switchovers, one upgrade, 18 restores under load and 6 afterwards, and checked 2,069 reports, 216 loads and 175,641 batches of the feed.
+The feed's copy was also equal after each of 2,336 steps of random migrations, 300 of them restores, and 37 cycles of full disks left no damage.
+
+The runs on the last build included TLS, an upgrade of five nodes, migrations beside read-committed transactions, restores and full disks, but no switchover or subscriber.
+A further run ended before its first fault: a leader change on the overloaded processors gave a statement of the driver's setup 40003, which the driver does not retry.
+The run with full disks took its place, under a new seed.
+
+**One bug is open**, the unmet expectation. A serializable transaction that draws a serial key while a restore takes effect can get 23505 instead of 40001, and changes nothing.
+That happened 23 times in 60 restores before c1d4fb03, and once in 180 after it. The cause is not confirmed: `checkRestoreLocked` precedes the statement, so a restore
+can probably take effect between it and `nextval`. The bug has no expected-failure test.
+
 ## Findings
 
 30 runs on builds before the release candidate had 1,258 faults and 1.48 million successful operations. None lost or repeated an acknowledged write or
-served a stale read. They and the scenarios found these bugs. Each is fixed, and the fix was confirmed with the reproducer.
+served a stale read. They and the scenarios found these bugs. Each fix was confirmed with the reproducer; the open bug above is a remainder of the fourth.
 
 | Bug | Found by | Fix |
 |---|---|---|
