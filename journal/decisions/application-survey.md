@@ -4,7 +4,7 @@ Status: current
 
 Model-written, as are the test applications. The first survey was independent of the implementation; the repeat was not.
 
-The [manual](../../docs/postgres-applications.md) has the results, measured at commit b6a9c068, and for go-tpc at 1b061ebb. Both targets are met: 21 of 24 stacks (22 work, up from 16), and 97% of the
+The [manual](../../docs/postgres-applications.md) has the results, measured on the release candidate, d8fe4dc1, and for the tests of PostgreSQL's own features at def8ab8d. Both targets are met: 21 of 24 stacks (23 work), and 97% of the
 selected upstream tests of four ORMs.
 
 ## Method

@@ -98,6 +98,18 @@ over 6 s. They now have limits or linear code. **[30,000 terms with constants](.
 | `GeneratedStatements`, likewise | 40000 to 40999 | 144,791 equal results, 1,590 equal errors, 73 refusals, 26 that depend on the order of evaluation. The report executor also ran 83,852, with equal results |
 | `GeneratedReports`, with the executor's buffers outside the heap | 43000 to 43019 | No difference |
 
+On the release candidate, d8fe4dc1:
+
+| Test | Seeds | Result |
+|---|---|---|
+| `GeneratedStatements` | 81000 to 81999 | 143,055 equal results, 1,667 equal errors, 101 refusals, 27 that depend on the order of evaluation. No difference |
+| `Relational` | 82000 to 82999 | No difference. PostgreSQL itself failed with XX000 in 82310 |
+| `Lookups` | 83000 to 83999 | No difference |
+| `GeneratedReports` | **944, not 1,000**, from 80000 and from 95000 | No other result. In 2, a window's argument failed for a row that no frame includes, where PostgreSQL does not compute it |
+| `SchemaChanges` | 81000 to 81999 | **[10 differ](../bugs/postgres-4.md)**: 7 in the name of an index, 1 in a printed default, 1 in a scale, and 1 by an error |
+
+`GeneratedReports` ran out of time. Its test process had also grown to 11 GB after 420 seeds, so run it in groups of 25.
+
 Seed 11900 left other rows, and both results were valid: two unordered source rows of `ON CONFLICT DO NOTHING` had the same key. The generator now
 avoids that. An earlier run, from seed 10000, found the silent difference of the conditional upsert.
 
