@@ -110,7 +110,7 @@ The entries are model-written. Each starts with a title and a line `Status: ...`
 | [power-loss](decisions/power-loss.md) | Power loss of all nodes | current |
 | [processor-cache](decisions/processor-cache.md) | The writer and the processor's cache | current |
 | [processor-limit](decisions/processor-limit.md) | Fewer processors at moderate load | superseded |
-| [promise-check-060](decisions/promise-check-060.md) | Independent promise check of release 0.6.0 | in progress |
+| [promise-check-060](decisions/promise-check-060.md) | Independent promise check of release 0.6.0 | current |
 | [promise-check](decisions/promise-check.md) | Independent promise check | review of an earlier release |
 | [promotion](decisions/promotion.md) | Promotion, replacement and log retention | current |
 | [query-semantics](decisions/query-semantics.md) | Giving queries PostgreSQL's meaning | current |
