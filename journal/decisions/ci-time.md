@@ -144,3 +144,12 @@ These remain, and none occurred with the seeds and the server of CI:
 - With other seeds, `TestPostgreSQLPermitsEachHistoryAtReadCommitted` differs from PostgreSQL in 14 of 353 runs. The histories that were read fit a wrong order, in the test, of
   statements that end in one step; none was replayed in the other order. One more run never ended, because its generator repeats `ROLLBACK TO` in a transaction that a conflict has ended.
 - Only 1 of the 12 seeds of `TestGeneratedLoadEqualsInsertsThroughLeaderChanges` attaches its pages.
+
+## Full runs before the release
+
+Of the seven full runs from 7e426ba4 to bd1d5730, five passed: three on a machine with a load average of about 100, and two in 266 and 283 s on an idle one.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestChurnInjectsEachFaultAndLosesNothing`, at 7e426ba4 | **Product:** [a new cluster refused its initial password](../bugs/initial-user-race.md) | Fixed |
+| `TestFiveNodeCluster/Protocol/Cursor`, at bd1d5730 beside other work | The test's load balancer. Go's server closes a request's body when the response begins, and a `ReverseProxy` that has not read its end then aborts the streamed response. A program without Quorate that delayed this read gave the same two messages in 5 of 5 requests | The balancer buffers each request; that program then failed 0 of 5 |

@@ -62,9 +62,9 @@ var residentBatonPattern = regexp.MustCompile(`"baton":"r1\.(\w+)\.`)
 
 func startBalancer(t *testing.T, cluster *localcluster.Cluster) *loadBalancer {
 	balancer, routes := &loadBalancer{cluster: cluster}, http.NewServeMux()
-	routes.Handle("/", &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+	routes.Handle("/", bufferRequests(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", balancer.chooseNode().HTTPAddress()
-	}, ModifyResponse: balancer.recordStreamOwner})
+	}, ModifyResponse: balancer.recordStreamOwner}))
 	routes.HandleFunc("POST /wipe-leader", func(_ http.ResponseWriter, request *http.Request) {
 		if err := balancer.selectLeader(t, request.URL.Query().Has("holds_stream")); err != nil {
 			t.Errorf("transfer the leadership for %s: %v", request.URL, err)
@@ -74,6 +74,20 @@ func startBalancer(t *testing.T, cluster *localcluster.Cluster) *loadBalancer {
 	balancer.Server = httptest.NewServer(routes)
 	t.Cleanup(balancer.Close)
 	return balancer
+}
+
+// bufferRequests reads each body before it calls proxy. The server closes the body when the response begins, and a
+// ReverseProxy that has not yet read its end would then abort the response.
+func bufferRequests(proxy http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusBadRequest)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(response, request)
+	}
 }
 
 func (b *loadBalancer) chooseNode() *localcluster.Node {
